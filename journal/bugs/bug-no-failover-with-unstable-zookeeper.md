@@ -23,3 +23,6 @@
 | Without the sleep of 1 s | 6.8, 8.1, 11.3, 15.1, 16.6 |
 | Also with the immediate repetition | 8.4, 9.3, 9.9, 11.5, 11.6 |
 | The same at 5304afe7 | 8.7, 9.7, 9.9 |
+
+**Fourth fix.** Writes now [have a connection of their own](bug-slow-zookeeper-repeats-failovers.md#the-rest-reads-waited-behind-writes), so they no longer break the one that carries reads and watches.
+The longest append was 13.1 s before and 9.3 s with it, in one run each. The proxy dropped 109 and 607 responses.

@@ -6,5 +6,27 @@
 - **Fix.** For 30 s after a request has taken 0.8 s, only a closed connection or 6 s of silence count (`ResponseMonitor`), and a takeover may take three times as long.
 - **Result.** With the first change alone, the script's stalls ended after 23 and 38 s. With both, they ended after 11 to 15 s in four crashes, and after 34 s in a fifth.
 - **Rejected.** Leaving a container on any node that reports it as opening. A target without ZooKeeper would then succeed a failed owner.
-- **Open.** The fifth crash was the controller's. Its successor needed 21 s for its polls and its claim, each of which is a write. And an idle node learns only from its first write that ZooKeeper is slow, so it can lose a container once.
 - **Tests.** `FailoverScenarioTest.crashWithSlowZooKeeperWritesCausesOneFailover` and `takeoverThatWaitsForSlowZooKeeperWritesIsNoStall`.
+
+## The rest: reads waited behind writes
+
+The fifth crash, and a later run of 38 s, had one cause. The second connection was opened only for 16 transactions in 4 s, which a slow ensemble never completes. So the witness always had a write in the node's
+session, and each read waited for up to two syncs. A poll has two reads and a write, and blocked the thread that writes the assignment. The client's timeout of 4 s also closed the connection.
+
+| Change | Removes |
+|---|---|
+| Every transaction uses the second connection, which stays open and is replaced at once | Reads, watches and pings behind writes |
+| The writes of a poll and of its answer do not block the request executor | Failovers behind polls |
+| A ping runs beside a write of the assignment | A chain of controllers, each of which resigns during its first slow write |
+| ZooKeeper counts as slow until a write is fast | The same chain after 30 idle seconds, with a standalone server or a single connection |
+
+| Build | Last stall after each crash, s |
+|---|---|
+| 7e32b771 | 38; the script stops at the first failure |
+| With the first two changes | 8, 8, 8, 13 |
+
+The minimum is two writes in a row, the assignment and the revocation, which is 7.6 s. The last two changes came from a simulated trace, and were not timed alone.
+
+- **Cost.** An idle node keeps a second session, with a ping every 2 s. A controller whose writes hang while its reads succeed resigns after 6 s instead of 1.8 s.
+- **Remains.** A standalone server queues reads behind every sync, so they stay slow there.
+- **Tests.** In `TransactionConnectionTest`: `pendingWritesDelayNoRead`, `writesThatBreakTheirConnectionLeaveTheSessionConnected` and `memberIsNotStaleWhileItsFirstWriteOfTheAssignmentIsPending`.

@@ -7,6 +7,8 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.AssignmentChanges;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.ZooKeeperSession.Update;
 import io.epochstore.server.assignment.ZooKeeperSession.Znode;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.apache.curator.utils.ZKPaths;
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes a cluster's znodes: {@code assignment}, its recent {@code changes}, and for each process the ephemeral {@code
- * members/<incarnation>} and {@code heartbeats/<incarnation>}. Every call blocks and makes one attempt.
+ * members/<incarnation>} and {@code heartbeats/<incarnation>}. Unless it says otherwise, a call blocks and makes one attempt.
  */
 final class ClusterZnodes {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterZnodes.class);
@@ -137,29 +140,37 @@ final class ClusterZnodes {
         changesWatch.fired.set(true);
     }
 
-    /** Returns the last heartbeat that {@code peer} has written, and asks for another by rewriting its registration, if it has one. */
-    Optional<Heartbeat> pollHeartbeat(Member peer) throws Exception {
-        String memberPath = getMemberPath(peer.getIncarnation());
-        // The failover of a peer without a session must not depend on writes, which an unstable ensemble fails first.
-        if (!session.exists(memberPath, null)) {
+    /** Returns the last heartbeat that {@code peer} has written, or empty if it has no registration. */
+    Optional<Heartbeat> readHeartbeat(Member peer) throws Exception {
+        if (!session.exists(getMemberPath(peer.getIncarnation()), null)) {
             return Optional.empty();
         }
-        Heartbeat heartbeat =
-                Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY));
-        writeIfPresent(memberPath, peer);
-        return Optional.of(heartbeat);
+        return Optional.of(Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY)));
     }
 
-    void writeHeartbeat(Heartbeat heartbeat) throws Exception {
-        if (!writeIfPresent(getHeartbeatPath(self), heartbeat)) {
+    /** Asks {@code peer} for a heartbeat by rewriting its registration, if it has one. Does not block. */
+    CompletableFuture<?> requestHeartbeat(Member peer, Scheduler scheduler) {
+        return writeIfPresent(getMemberPath(peer.getIncarnation()), peer, scheduler);
+    }
+
+    /** Blocks only for the first heartbeat of a session. Later ones are written in the background. */
+    void writeHeartbeat(Heartbeat heartbeat, Scheduler scheduler) throws Exception {
+        if (session.exists(getHeartbeatPath(self), null)) {
+            var _ = writeIfPresent(getHeartbeatPath(self), heartbeat, scheduler);
+        } else {
             createIfAbsent(getHeartbeatPath(self), CreateMode.EPHEMERAL, heartbeat);
         }
     }
 
     /** Returns when the server has answered one request. */
     void pingServer(ClusterView view) throws Exception {
-        session.exists(assignmentPath, null);
+        sendPing();
         restrictOpenAcls(view);
+    }
+
+    /** Unlike the other methods, this one may run on any thread. */
+    void sendPing() throws Exception {
+        session.exists(assignmentPath, null);
     }
 
     /** A live member outlasts its session, so one without a registration may lack credentials too. */
@@ -267,14 +278,13 @@ final class ClusterZnodes {
         }
     }
 
-    /** Returns whether the znode exists. */
-    private boolean writeIfPresent(String path, MessageLite content) throws Exception {
-        try {
-            session.setData(List.of(new Update(path, content.toByteString(), ZooKeeperSession.ANY_VERSION)));
-            return true;
-        } catch (KeeperException.NoNodeException _) {
-            return false;
-        }
+    private CompletableFuture<?> writeIfPresent(String path, MessageLite content, Scheduler scheduler) {
+        return session.setDataAsync(
+                        List.of(new Update(path, content.toByteString(), ZooKeeperSession.ANY_VERSION)), scheduler)
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof KeeperException.NoNodeException
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(
+                                new CoordinationException("the write of " + path + " failed", failure)));
     }
 
     private void createIfAbsent(String path, CreateMode mode, MessageLite content) throws Exception {

@@ -51,6 +51,7 @@ public final class Coordinator implements AutoCloseable {
     private final ResponseMonitor responses = new ResponseMonitor();
     private volatile ClusterView view;
     private volatile boolean registrationsWatched;
+    private volatile boolean writingAssignment;
     private volatile Runnable heartbeatRequestListener = () -> {};
 
     /** Guarded by this. */
@@ -128,7 +129,7 @@ public final class Coordinator implements AutoCloseable {
         return responses.isSilent(isConnected());
     }
 
-    /** Returns whether a recent request has succeeded only after most of a second. */
+    /** Returns whether a recent request, or the last write, has succeeded only after most of a second. */
     public boolean isSlow() {
         return responses.isSlow();
     }
@@ -188,7 +189,7 @@ public final class Coordinator implements AutoCloseable {
     /** Writes {@code assignment} if {@code expected} is current. Completes after the view has been read again. */
     public CompletableFuture<Boolean> compareAndSetAssignment(ClusterView expected, Assignment assignment) {
         return submitRequest(() -> {
-            boolean written = znodes.compareAndSetAssignment(expected, assignment);
+            boolean written = writeAssignment(expected, assignment);
             reloadView();
             return written;
         });
@@ -218,13 +219,16 @@ public final class Coordinator implements AutoCloseable {
 
     /**
      * Returns the last heartbeat that {@code peer} has relayed, or a default one, and asks it for another. Returns empty if it has no
-     * registration. One poll at a time joins the session's requests, so that the polls of a lost zone do not delay the write that fails it over.
+     * registration. One poll at a time joins the session's requests, and only with its reads, so that polls do not delay the write of a failover.
      */
     public synchronized CompletableFuture<Optional<Heartbeat>> pollHeartbeat(Member peer) {
         lastHeartbeatPoll = lastHeartbeatPoll
                 .handle((_, _) -> peer)
-                .thenCompose(_ -> submitRequest(() -> znodes.pollHeartbeat(peer)));
-        return lastHeartbeatPoll;
+                .thenCompose(_ -> submitRequest(() -> znodes.readHeartbeat(peer)));
+        // The failover of a peer without a session must not depend on writes, which an unstable ensemble fails first.
+        return lastHeartbeatPoll.thenCompose(heartbeat -> heartbeat.isEmpty()
+                ? CompletableFuture.completedFuture(heartbeat)
+                : znodes.requestHeartbeat(peer, scheduler).thenApply(_ -> heartbeat));
     }
 
     /** Runs {@code listener}, which must not block, when a peer may have called {@link #pollHeartbeat} for this member. */
@@ -235,7 +239,7 @@ public final class Coordinator implements AutoCloseable {
     /** Writes {@code heartbeat} in the background. A failure is not retried, since the peer polls again. */
     public void relayHeartbeat(Heartbeat heartbeat) {
         var _ = submitRequest(() -> {
-            znodes.writeHeartbeat(heartbeat);
+            znodes.writeHeartbeat(heartbeat, scheduler);
             return heartbeat;
         });
     }
@@ -244,6 +248,9 @@ public final class Coordinator implements AutoCloseable {
     public void onTick() {
         if (responses.onTick()) {
             pollTask.schedule();
+            if (writingAssignment) {
+                scheduler.start("zookeeper-ping", this::pingDuringWrite);
+            }
         }
     }
 
@@ -260,6 +267,32 @@ public final class Coordinator implements AutoCloseable {
             throw new CoordinationException("ZooKeeper is unreachable", written.exceptionNow());
         }
         return written.resultNow();
+    }
+
+    private boolean writeAssignment(ClusterView expected, Assignment assignment) throws Exception {
+        writingAssignment = true;
+        try {
+            Runnable onWritten = responses.startWrite();
+            boolean written = znodes.compareAndSetAssignment(expected, assignment);
+            if (written) {
+                onWritten.run();
+            }
+            return written;
+        } finally {
+            writingAssignment = false;
+        }
+    }
+
+    /** The write blocks the request executor. Without a ping, each controller would resign during its first slow write. */
+    private void pingDuringWrite() {
+        try {
+            if (isConnected()) {
+                znodes.sendPing();
+                responses.recordResponse();
+            }
+        } catch (Exception failure) {
+            LOG.debug("ZooKeeper ping failed", failure);
+        }
     }
 
     private void invalidateView() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,8 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class CuratorSession implements ZooKeeperSession {
     public static final int SESSION_TIMEOUT_MILLIS = 6_000;
 
+    static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(CuratorSession.class);
-    private static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
 
     private final CuratorFramework curator;
     private final boolean authenticated;
@@ -46,7 +48,7 @@ public final class CuratorSession implements ZooKeeperSession {
         this(configureCurator(connectString, security).build(), security.isAuthenticated(), Optional::empty);
     }
 
-    /** Creates a session whose frequent {@link #setDataAsync} calls use a second connection, on one of {@code eventLoops}. */
+    /** Creates a session whose transactions use a second connection, on one of {@code eventLoops}. */
     public CuratorSession(String connectString, ZooKeeperSecurity security, EventLoopPool eventLoops) {
         this(connectString, security, eventLoops, new ServerTracker());
     }
@@ -140,22 +142,40 @@ public final class CuratorSession implements ZooKeeperSession {
 
     @Override
     public void setData(List<Update> updates) throws Exception {
-        curator.getZookeeperClient().getZooKeeper().multi(toOperations(updates));
+        List<Op> operations = toOperations(updates);
+        Optional<TransactionConnection> connection = transactions.selectConnection().get();
+        if (connection.isPresent()) {
+            try {
+                connection.get().sendTransaction(operations).get();
+                return;
+            } catch (ExecutionException failure) {
+                if (failure.getCause() instanceof KeeperException rejection && ZooKeeperSession.isConflict(rejection)) {
+                    throw rejection;
+                }
+                if (!(failure.getCause() instanceof KeeperException)) {
+                    throw (KeeperException) new KeeperException.ConnectionLossException().initCause(failure.getCause());
+                }
+                LOG.debug("A transaction was rejected, and is repeated in the session", failure);
+            }
+        }
+        curator.getZookeeperClient().getZooKeeper().multi(operations);
     }
 
-    /** Only the session's own connection decides that ZooKeeper is unavailable, so any other failure repeats the transaction there. */
+    /** The failure of an old connection says nothing about ZooKeeper, so the transaction is then repeated on a new one. */
     @Override
     public CompletableFuture<Void> setDataAsync(List<Update> updates, Scheduler scheduler) {
-        TransactionConnection connection = transactions.selectConnection();
-        if (connection == null) {
-            return ZooKeeperSession.super.setDataAsync(updates, scheduler);
-        }
+        return transactions.selectConnection().thenCompose(selected -> selected.map(
+                        connection -> sendWithRetry(connection, updates, scheduler))
+                .orElseGet(() -> ZooKeeperSession.super.setDataAsync(updates, scheduler)));
+    }
+
+    private CompletableFuture<Void> sendWithRetry(
+            TransactionConnection connection, List<Update> updates, Scheduler scheduler) {
         return connection.sendTransaction(toOperations(updates)).exceptionallyCompose(failure -> {
             if (ZooKeeperSession.isConflict(failure)) {
                 return CompletableFuture.failedFuture(failure);
             }
-            LOG.debug("A transaction failed, and is repeated in the session", failure);
-            connection.close();
+            LOG.debug("A transaction failed, and is repeated", failure);
             return ZooKeeperSession.super.setDataAsync(updates, scheduler);
         });
     }

@@ -65,7 +65,7 @@ final class PositionZnodes implements WitnessStore {
     @Override
     public CompletableFuture<Boolean> compareAndSetAsync(
             List<Register> written, List<Register> checked, Scheduler scheduler) {
-        Runnable onSuccess = responses.startRequest();
+        Runnable onSuccess = responses.startWrite();
         return executeRequest(() -> session.setDataAsync(toUpdates(written, checked), scheduler))
                 .thenRun(onSuccess)
                 .handle((_, failure) -> failure == null || translateFailedWrite(Futures.unwrap(failure)));

@@ -5,7 +5,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 /**
  * Tells a silent ZooKeeper from a slow one. It counts ticks, so that a pause of the process is neither. Thread-safe.
  *
- * <p>A server answers a session in order, so no response arrives while a write waits for its disk. A member that took that for
+ * <p>No response arrives while a write waits for the disk of a standalone server, or shares the session's connection. A member that took that for
  * silence would resign during each of its writes as controller, and lose each container during the write of its takeover.
  */
 final class ResponseMonitor {
@@ -29,6 +29,10 @@ final class ResponseMonitor {
     @GuardedBy("this")
     private long slowResponseTick = -SLOW_PERIOD_TICKS;
 
+    /** Reads do not show that the disk has recovered, however long ago that write was. */
+    @GuardedBy("this")
+    private boolean lastWriteSlow;
+
     /** Counts a tick, and returns whether a ping is due. */
     synchronized boolean onTick() {
         tickCount++;
@@ -46,12 +50,23 @@ final class ResponseMonitor {
         return () -> recordSuccess(startTick);
     }
 
+    /** Like {@link #startRequest}, for a request that waits for the disk. */
+    synchronized Runnable startWrite() {
+        long startTick = tickCount;
+        return () -> recordWrite(startTick);
+    }
+
     synchronized boolean isSilent(boolean connected) {
         return tickCount - responseTick >= (connected && isSlow() ? SLOW_SILENCE_TICKS : SILENCE_TICKS);
     }
 
     synchronized boolean isSlow() {
-        return tickCount - slowResponseTick < SLOW_PERIOD_TICKS;
+        return lastWriteSlow || tickCount - slowResponseTick < SLOW_PERIOD_TICKS;
+    }
+
+    private synchronized void recordWrite(long startTick) {
+        lastWriteSlow = tickCount - startTick >= SLOW_REQUEST_TICKS;
+        recordSuccess(startTick);
     }
 
     private synchronized void recordSuccess(long startTick) {

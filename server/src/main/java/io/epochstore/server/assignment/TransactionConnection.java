@@ -11,14 +11,18 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -45,12 +49,14 @@ import org.apache.zookeeper.proto.RequestHeader;
  * A connection to one ZooKeeper server that carries only transactions, and runs on an event loop. Thread-safe.
  *
  * <p>With ZooKeeper's client, a request and its response wake three further threads (journal/experiments/thread-handoffs.md). This
- * connection has a session of its own, without watches or ephemeral znodes. It never reconnects and sends no pings, so it
+ * connection has a session of its own, without watches or ephemeral znodes. It never reconnects, and
  * closes after {@link #SILENCE_TIMEOUT_MILLIS} without a response.
  */
 final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
-    /** The same fraction of the session timeout as in ZooKeeper's client. */
-    static final int SILENCE_TIMEOUT_MILLIS = CuratorSession.SESSION_TIMEOUT_MILLIS * 2 / 3;
+    /** A write waits for up to two syncs of the server's disk. The session's own connection detects a silent server sooner. */
+    private static final int SILENCE_TIMEOUT_MILLIS = CuratorSession.SESSION_TIMEOUT_MILLIS;
+
+    private static final int PING_INTERVAL_MILLIS = SILENCE_TIMEOUT_MILLIS / 3;
 
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
     private static final int PASSWORD_BYTES = 16;
@@ -59,9 +65,13 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final ZooKeeperSecurity security;
     private final Channel channel;
 
+    /** With TLS, the channel stays open until it has sent its last message. */
+    private volatile boolean closing;
+
     // Confined to the channel's loop.
     private final Queue<PendingTransaction> pending = new ArrayDeque<>();
     private int lastXid;
+    private boolean sessionCreated;
 
     private record PendingTransaction(int xid, CompletableFuture<Void> result) {}
 
@@ -71,6 +81,7 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
         ChannelFuture connection = new Bootstrap()
                 .group(eventLoop)
                 .channelFactory(EventLoopPool::createSocketChannel)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CuratorSession.CONNECTION_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel newChannel) {
@@ -82,7 +93,7 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
                         newChannel
                                 .pipeline()
                                 .addLast(
-                                        new ReadTimeoutHandler(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS),
+                                        new IdleStateHandler(SILENCE_TIMEOUT_MILLIS, PING_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
                                         new LengthFieldBasedFrameDecoder(
                                                 MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
                                         TransactionConnection.this);
@@ -99,13 +110,13 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
         });
     }
 
-    /** Completes when the server has accepted the session, and fails if the connection closes before. */
+    /** Completes when the server has accepted the session and its credentials, and fails if the connection closes before. */
     CompletableFuture<Void> whenEstablished() {
         return establishment;
     }
 
     boolean isOpen() {
-        return channel.isOpen();
+        return !closing && channel.isOpen();
     }
 
     /**
@@ -128,25 +139,32 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Fails the transactions in flight. The session expires on the server. */
     void close() {
+        closing = true;
         var _ = channel.close();
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf packet) throws IOException {
         BinaryInputArchive input = new BinaryInputArchive(new ByteBufInputStream(packet));
-        if (!establishment.isDone()) {
+        if (!sessionCreated) {
             var response = new ConnectResponse();
             response.deserialize(input, "connect");
             if (response.getTimeOut() <= 0) {
                 throw new ProtocolException("ZooKeeper refused the session");
             }
+            sessionCreated = true;
             sendCredentials();
-            establishment.complete(null);
+            // A server that requires other credentials rejects any request.
+            sendPing();
             return;
         }
         var header = new ReplyHeader();
         header.deserialize(input, "header");
         if (header.getXid() == ClientCnxn.AUTHPACKET_XID && header.getErr() == Code.OK.intValue()) {
+            return;
+        }
+        if (header.getXid() == ClientCnxn.PING_XID && header.getErr() == Code.OK.intValue()) {
+            establishment.complete(null);
             return;
         }
         if (pending.isEmpty() || pending.element().xid() != header.getXid() || header.getErr() != Code.OK.intValue()) {
@@ -156,6 +174,15 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
         var response = new MultiResponse();
         response.deserialize(input, "response");
         completeTransaction(response, pending.remove().result());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent idle && idle.state() == IdleState.READER_IDLE) {
+            exceptionCaught(context, new SocketTimeoutException("no response for " + SILENCE_TIMEOUT_MILLIS + " ms"));
+        } else if (event instanceof IdleStateEvent && sessionCreated) {
+            sendPing();
+        }
     }
 
     @Override
@@ -177,6 +204,10 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 /* sessionId= */ 0,
                 new byte[PASSWORD_BYTES],
                 /* readOnly= */ false));
+    }
+
+    private void sendPing() {
+        writePacket(new RequestHeader(ClientCnxn.PING_XID, OpCode.ping));
     }
 
     /** The server processes a connection's packets in order, so no transaction needs to wait for the response. */

@@ -5,35 +5,43 @@ import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a {@link TransactionConnection} beside a session's own connection, while transactions are frequent. Thread-safe. */
+/**
+ * Keeps a {@link TransactionConnection} beside a session's own connection. Thread-safe.
+ *
+ * <p>A server answers a session in order, so a write that waits for the disk or breaks its connection would delay the session's
+ * reads and watches too. Transactions therefore use the session only while the server accepts no second connection.
+ */
 final class TransactionConnector {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionConnector.class);
 
-    /** A session costs the ensemble two writes, so a node opens one only for this many transactions within {@link #COUNT_INTERVAL}. */
-    static final int MIN_TRANSACTION_COUNT = 16;
+    /** The time between attempts while no connection can be established. */
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(4);
 
-    private static final Duration COUNT_INTERVAL = Duration.ofSeconds(4);
+    private static final CompletableFuture<Optional<TransactionConnection>> NO_CONNECTION =
+            CompletableFuture.completedFuture(Optional.empty());
 
     private final Supplier<Optional<TransactionConnection>> connectionFactory;
     private final List<Runnable> connectionListeners = new CopyOnWriteArrayList<>();
 
     @GuardedBy("this")
-    private @Nullable TransactionConnection connection;
+    private @Nullable Attempt attempt;
 
+    /** Whether the last attempt to end has failed, so that transactions do not wait for the next one. */
     @GuardedBy("this")
-    private boolean usable;
+    private boolean failing;
 
-    @GuardedBy("this")
-    private long intervalStartNanos = System.nanoTime();
-
-    @GuardedBy("this")
-    private int transactionCount;
+    /** {@code result} is empty if the connection has closed before it was established. */
+    private record Attempt(
+            TransactionConnection connection,
+            long startNanos,
+            CompletableFuture<Optional<TransactionConnection>> result) {}
 
     /** {@code connectionFactory} must not block, and returns empty while the session has no server. */
     TransactionConnector(Supplier<Optional<TransactionConnection>> connectionFactory) {
@@ -45,46 +53,49 @@ final class TransactionConnector {
         connectionListeners.add(listener);
     }
 
-    /** Returns the connection for one transaction, or null if that must use the session. At most one is opened in each interval. */
-    @Nullable
-    TransactionConnection selectConnection() {
-        TransactionConnection opened;
+    /** Returns the established connection for one transaction, or empty if that must use the session. Never fails. */
+    CompletableFuture<Optional<TransactionConnection>> selectConnection() {
+        Attempt started;
+        CompletableFuture<Optional<TransactionConnection>> selected;
         synchronized (this) {
-            if (connection != null && connection.isOpen()) {
-                return usable ? connection : null;
+            if (attempt != null && (attempt.connection().isOpen() || !attempt.result().isDone())) {
+                return failing ? NO_CONNECTION : attempt.result();
             }
             long nowNanos = System.nanoTime();
-            if (nowNanos - intervalStartNanos > COUNT_INTERVAL.toNanos()) {
-                intervalStartNanos = nowNanos;
-                transactionCount = 0;
+            if (attempt != null && failing && nowNanos - attempt.startNanos() < RETRY_INTERVAL.toNanos()) {
+                return NO_CONNECTION;
             }
-            if (++transactionCount != MIN_TRANSACTION_COUNT) {
-                return null;
+            Optional<TransactionConnection> opened = connectionFactory.get();
+            if (opened.isEmpty()) {
+                return NO_CONNECTION;
             }
-            opened = connectionFactory.get().orElse(null);
-            connection = opened;
-            usable = false;
+            started = new Attempt(opened.get(), nowNanos, new CompletableFuture<>());
+            attempt = started;
+            selected = failing ? NO_CONNECTION : started.result();
         }
-        if (opened != null) {
-            Futures.addCallback(
-                    opened.whenEstablished(),
-                    _ -> enableConnection(opened),
-                    failure -> LOG.debug("The connection for transactions failed, so they use the session", failure));
-        }
-        return null;
+        Futures.addCallback(started.connection().whenEstablished(), _ -> endAttempt(started, true), failure -> {
+            LOG.debug("The connection for transactions failed, so they use the session", failure);
+            endAttempt(started, false);
+        });
+        return selected;
     }
 
     synchronized void closeConnection() {
-        if (connection != null) {
-            connection.close();
-            connection = null;
+        if (attempt != null) {
+            attempt.connection().close();
+            attempt = null;
         }
     }
 
-    private void enableConnection(TransactionConnection established) {
-        connectionListeners.forEach(Runnable::run);
-        synchronized (this) {
-            usable |= established.equals(connection);
+    private void endAttempt(Attempt ended, boolean established) {
+        if (established) {
+            connectionListeners.forEach(Runnable::run);
         }
+        synchronized (this) {
+            if (ended.equals(attempt)) {
+                failing = !established;
+            }
+        }
+        ended.result().complete(Optional.of(ended.connection()).filter(_ -> established));
     }
 }

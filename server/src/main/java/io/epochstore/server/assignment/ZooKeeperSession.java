@@ -55,7 +55,7 @@ public interface ZooKeeperSession extends AutoCloseable {
     void setData(List<Update> updates) throws Exception;
 
     /**
-     * Like {@link #setData}, but does not block. It may make a second attempt, so each update must have an expected version. A
+     * Like {@link #setData}, but does not block. It may make a second attempt, so each update must be idempotent or have an expected version. A
      * version mismatch may then be the effect of the first attempt.
      */
     default CompletableFuture<Void> setDataAsync(List<Update> updates, Scheduler scheduler) {
@@ -68,7 +68,7 @@ public interface ZooKeeperSession extends AutoCloseable {
         });
     }
 
-    /** Like {@link #addConnectionListener}, and also for each further connection that {@link #setDataAsync} establishes. */
+    /** Like {@link #addConnectionListener}, and also for each further connection that transactions use. */
     default void addWriteConnectionListener(Runnable listener) {
         addConnectionListener(listener);
     }

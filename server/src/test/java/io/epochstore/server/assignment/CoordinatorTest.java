@@ -21,6 +21,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import io.epochstore.runtime.Environment;
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -194,8 +197,12 @@ class CoordinatorTest {
             coordinator.setHeartbeatRequestListener(requests::release);
 
             for (long sequence = 0; sequence < 3; sequence++) {
-                assertThat(coordinator.pollHeartbeat(self).join().orElseThrow().getSequence())
-                        .isEqualTo(sequence);
+                // The previous heartbeat is written in the background.
+                long polledSequence;
+                do {
+                    polledSequence = coordinator.pollHeartbeat(self).join().orElseThrow().getSequence();
+                } while (polledSequence < sequence);
+                assertThat(polledSequence).isEqualTo(sequence);
                 requests.acquire();
                 coordinator.relayHeartbeat(
                         Heartbeat.newBuilder().setSequence(sequence + 1).build());
@@ -313,6 +320,42 @@ class CoordinatorTest {
             return true;
         } catch (KeeperException.NoAuthException refusal) {
             return false;
+        }
+    }
+
+    @Test
+    void clusterIsDownOnlyIfItHasServedAndLacksAnOwnerOrAController() {
+        try (Coordinator controller = startCoordinator(1, RetentionPause.INITIAL)) {
+            assertThat(isClusterDown()).as("a new cluster").isFalse();
+
+            Member member = controller.getView().registrations().values().iterator().next();
+            controller.updateAssignment(controller::getView, next -> next.setController(member.getIncarnation())
+                    .addMembers(MemberEntry.newBuilder().setMember(member).setLive(true))
+                    .getContainersBuilder(0)
+                    .setOwner(member.getIncarnation())
+                    .setEpoch(1));
+            assertThat(isClusterDown()).as("a silent controller with a session").isTrue();
+
+            var sequence = new AtomicLong();
+            controller.setHeartbeatRequestListener(() -> controller.relayHeartbeat(
+                    Heartbeat.newBuilder().setSequence(sequence.incrementAndGet()).build()));
+            // A loaded machine may delay the answer beyond the polls.
+            assertThat(IntStream.range(0, 20).allMatch(_ -> isClusterDown())).as("a controller that answers").isFalse();
+
+            controller.updateAssignment(controller::getView, next -> next.getContainersBuilder(0).clearOwner());
+            assertThat(isClusterDown()).as("a container without an owner").isTrue();
+        }
+    }
+
+    private boolean isClusterDown() {
+        Environment environment = SystemEnvironment.create();
+        var session = new CuratorSession(zooKeeper.getAddress().toString(), ZooKeeperSecurity.NONE);
+        try (var coordinator = new Coordinator(session, environment, "cluster", 1, createMember(1))) {
+            var connected = new CompletableFuture<Boolean>();
+            coordinator.addConnectionListener(() -> connected.complete(true));
+            coordinator.connect();
+            connected.join();
+            return OutageCheck.isClusterDown(coordinator, environment.scheduler());
         }
     }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.runtime.SystemEnvironment;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -65,7 +68,7 @@ class TransactionConnectionTest {
     }
 
     @Test
-    void frequentTransactionsStartNoTaskAndAreAtomic() throws Exception {
+    void transactionsStartNoTaskAndAreAtomic() throws Exception {
         int version = writeUntilNoTaskStarts();
         int previousTaskCount = taskCount.get();
 
@@ -98,6 +101,90 @@ class TransactionConnectionTest {
     }
 
     @Test
+    void pendingWritesDelayNoRead() throws Exception {
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
+                CuratorSession proxied = startProxiedSession(proxy)) {
+            var received = new CompletableFuture<Boolean>();
+            var released = new CompletableFuture<Boolean>();
+            proxy.setTransactionFilter(() -> {
+                received.complete(true);
+                return released.join();
+            });
+            CompletableFuture<Void> write = proxied.setDataAsync(List.of(createUpdate("stored", 0)), tasks);
+            received.join();
+
+            assertThat(proxied.getData(PATH, null).version()).isZero();
+
+            released.complete(true);
+            write.join();
+            assertThat(proxied.getData(PATH, null).version()).isOne();
+        }
+    }
+
+    @Test
+    void memberIsNotStaleWhileItsFirstWriteOfTheAssignmentIsPending() throws Exception {
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
+                var coordinator = new Coordinator(
+                        new CuratorSession("127.0.0.1:" + proxy.getPort(), OWNER, eventLoops),
+                        SystemEnvironment.create(),
+                        "cluster",
+                        1,
+                        Member.newBuilder().setIncarnation(1).build())) {
+            coordinator.start(RetentionPause.INITIAL);
+            coordinator.setRegistrationsWatched(true);
+            ClusterView view = coordinator.awaitView(ClusterView::hasRegistrations, Duration.ofSeconds(30)).orElseThrow();
+            var received = new CompletableFuture<Boolean>();
+            var released = new CompletableFuture<Boolean>();
+            proxy.setTransactionFilter(() -> {
+                received.complete(true);
+                return released.join();
+            });
+            CompletableFuture<Boolean> write = coordinator.compareAndSetAssignment(view, view.assignment());
+            received.join();
+
+            for (int tick = 0; tick < 40; tick++) {
+                coordinator.onTick();
+            }
+            while (coordinator.isStale()) {
+                Thread.sleep(10);
+            }
+
+            assertThat(write).isNotDone();
+            released.complete(true);
+            assertThat(write.join()).isTrue();
+        }
+    }
+
+    @Test
+    void writesThatBreakTheirConnectionLeaveTheSessionConnected() throws Exception {
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
+                CuratorSession proxied = startProxiedSession(proxy)) {
+            var transactionCount = new AtomicInteger();
+            proxy.setTransactionFilter(() -> transactionCount.incrementAndGet() % 2 == 0);
+
+            assertThatThrownBy(() -> proxied.setData(List.of(createUpdate("lost", 0))))
+                    .isInstanceOf(KeeperException.ConnectionLossException.class);
+            for (int version = 0; version < 5; version++) {
+                assertThat(proxied.isConnected()).isTrue();
+                proxied.setDataAsync(List.of(createUpdate("stored", version)), tasks).join();
+            }
+
+            assertThat(proxied.getData(PATH, null).version()).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void transactionsUseTheSessionIfTheServerAcceptsNoSecondConnection() throws Exception {
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), /* maxConnectionCount= */ 1);
+                CuratorSession proxied = startProxiedSession(proxy)) {
+            proxied.setData(List.of(createUpdate("first", 0)));
+            proxied.setDataAsync(List.of(createUpdate("second", 1)), tasks).join();
+
+            assertThat(proxied.getData(PATH, null).version()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void otherCredentialsCannotWrite() throws Exception {
         var address = new InetSocketAddress(
                 InetAddress.getLoopbackAddress(), server.getAddress().getPort());
@@ -121,6 +208,15 @@ class TransactionConnectionTest {
             assertThatThrownBy(() -> connection.sendTransaction(List.of()).join())
                     .hasCauseInstanceOf(IOException.class);
         }
+    }
+
+    private CuratorSession startProxiedSession(ZooKeeperProxy proxy) throws InterruptedException {
+        var proxied = new CuratorSession("127.0.0.1:" + proxy.getPort() + "/chroot", OWNER, eventLoops);
+        var connected = new CountDownLatch(1);
+        proxied.addConnectionListener(connected::countDown);
+        proxied.start();
+        connected.await();
+        return proxied;
     }
 
     /** Returns the znode's version after the first write that has used the transaction connection. */
