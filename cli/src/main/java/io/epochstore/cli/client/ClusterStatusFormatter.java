@@ -183,11 +183,7 @@ final class ClusterStatusFormatter {
                 ? "-"
                 : node.getWeightPercent() + "%";
         return List.of(
-                node.getNodeId(),
-                node.getAddress(),
-                node.getZone().isEmpty() ? "-" : node.getZone(),
-                state,
-                weight);
+                node.getNodeId(), node.getAddress(), node.getZone().isEmpty() ? "-" : node.getZone(), state, weight);
     }
 
     private static List<Object> createContainerRow(ClusterStatus status, Route route) {

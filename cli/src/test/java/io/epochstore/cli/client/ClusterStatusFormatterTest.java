@@ -33,8 +33,10 @@ class ClusterStatusFormatterTest {
     void nodeOfAServerThatSendsNoWeightsHasNone() {
         GetClusterStatusResponse.Builder topology = GetClusterStatusResponse.newBuilder();
         topology.addNodesBuilder().setNodeId("n0").setAddress("h0");
-        var status = new ClusterStatus(topology.build(), Maps.toMap(List.of("n0"), _ -> NodeReport.getDefaultInstance()));
+        var status =
+                new ClusterStatus(topology.build(), Maps.toMap(List.of("n0"), _ -> NodeReport.getDefaultInstance()));
 
-        assertThat(ClusterStatusFormatter.formatStatus(status).replaceAll(" +", " ")).contains("n0 h0 - up - ");
+        assertThat(ClusterStatusFormatter.formatStatus(status).replaceAll(" +", " "))
+                .contains("n0 h0 - up - ");
     }
 }

@@ -22,7 +22,9 @@ public final class RoutingTable {
     RoutingTable(String clusterId, int containerCount, ExceptionFactory exceptions, Predicate<String> isLiveAddress) {
         this.exceptions = exceptions;
         this.clusterId = clusterId;
-        this.routes = Stream.generate(() -> new ContainerRoute(isLiveAddress)).limit(containerCount).toList();
+        this.routes = Stream.generate(() -> new ContainerRoute(isLiveAddress))
+                .limit(containerCount)
+                .toList();
     }
 
     public String getClusterId() {

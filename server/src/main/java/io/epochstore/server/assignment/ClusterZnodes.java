@@ -145,7 +145,8 @@ final class ClusterZnodes {
         if (!session.exists(getMemberPath(peer.getIncarnation()), null)) {
             return Optional.empty();
         }
-        return Optional.of(Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY)));
+        return Optional.of(
+                Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY)));
     }
 
     /** Asks {@code peer} for a heartbeat by rewriting its registration, if it has one. Does not block. */

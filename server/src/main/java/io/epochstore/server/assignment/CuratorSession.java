@@ -143,7 +143,8 @@ public final class CuratorSession implements ZooKeeperSession {
     @Override
     public void setData(List<Update> updates) throws Exception {
         List<Op> operations = toOperations(updates);
-        Optional<TransactionConnection> connection = transactions.selectConnection().get();
+        Optional<TransactionConnection> connection =
+                transactions.selectConnection().get();
         if (connection.isPresent()) {
             try {
                 connection.get().sendTransaction(operations).get();
@@ -164,9 +165,10 @@ public final class CuratorSession implements ZooKeeperSession {
     /** The failure of an old connection says nothing about ZooKeeper, so the transaction is then repeated on a new one. */
     @Override
     public CompletableFuture<Void> setDataAsync(List<Update> updates, Scheduler scheduler) {
-        return transactions.selectConnection().thenCompose(selected -> selected.map(
-                        connection -> sendWithRetry(connection, updates, scheduler))
-                .orElseGet(() -> ZooKeeperSession.super.setDataAsync(updates, scheduler)));
+        return transactions
+                .selectConnection()
+                .thenCompose(selected -> selected.map(connection -> sendWithRetry(connection, updates, scheduler))
+                        .orElseGet(() -> ZooKeeperSession.super.setDataAsync(updates, scheduler)));
     }
 
     private CompletableFuture<Void> sendWithRetry(

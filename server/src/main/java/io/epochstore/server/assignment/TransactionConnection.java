@@ -93,7 +93,8 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
                         newChannel
                                 .pipeline()
                                 .addLast(
-                                        new IdleStateHandler(SILENCE_TIMEOUT_MILLIS, PING_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
+                                        new IdleStateHandler(
+                                                SILENCE_TIMEOUT_MILLIS, PING_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
                                         new LengthFieldBasedFrameDecoder(
                                                 MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
                                         TransactionConnection.this);

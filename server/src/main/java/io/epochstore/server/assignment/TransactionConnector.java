@@ -58,7 +58,8 @@ final class TransactionConnector {
         Attempt started;
         CompletableFuture<Optional<TransactionConnection>> selected;
         synchronized (this) {
-            if (attempt != null && (attempt.connection().isOpen() || !attempt.result().isDone())) {
+            if (attempt != null
+                    && (attempt.connection().isOpen() || !attempt.result().isDone())) {
                 return failing ? NO_CONNECTION : attempt.result();
             }
             long nowNanos = System.nanoTime();

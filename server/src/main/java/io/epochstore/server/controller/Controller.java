@@ -56,6 +56,7 @@ final class Controller {
     private final Timer coldStartTimeout = new Timer();
     private final Timer balancingPause = new Timer();
     private Map<Long, Member> registrations = Map.of();
+    private ClusterView observedView = ClusterView.createEmpty(0);
 
     /** The last assignment that a pass over all containers left unchanged, and the members as placement then saw them. */
     private Assignment settledAssignment = Assignment.getDefaultInstance();
@@ -76,6 +77,7 @@ final class Controller {
      */
     void observeCluster(Observation cluster, Collection<Long> monitoredPeers) {
         observeRegistrations(cluster.view(), cluster.nowNanos());
+        observeJoins(cluster);
         membership.observeMembers(cluster, monitoredPeers);
         election.observeController(cluster);
         List<Long> members = new ArrayList<>(monitoredPeers);
@@ -113,6 +115,18 @@ final class Controller {
             registrationQuietPeriod.extendDeadline(JOIN_QUIET_PERIOD, nowNanos);
         }
         registrations = ImmutableMap.copyOf(view.registrations());
+    }
+
+    /** Lets a successor of the controller continue its wait in a cold start. */
+    private void observeJoins(Observation cluster) {
+        if (cluster.getController() != self
+                && !cluster.view().assignment().equals(observedView.assignment())
+                && cluster.view().getLiveMembers().stream()
+                        .anyMatch(
+                                entry -> !observedView.isLive(entry.getMember().getIncarnation()))) {
+            joinQuietPeriod.extendDeadline(JOIN_QUIET_PERIOD, cluster.nowNanos());
+        }
+        observedView = cluster.view();
     }
 
     /** See {@link Election#recordEarlierSilence}. */
@@ -231,7 +245,7 @@ final class Controller {
     }
 
     /**
-     * Returns whether members are still joining a cluster in which no container had a live owner. Placing now would
+     * Returns whether members are still joining a cluster in which no container had an owner that sends heartbeats. Placing now would
      * give every container to the first member and then move most of them.
      */
     private boolean isColdStartPending(Observation cluster, Assignment.Builder next, LiveMembers members) {
@@ -252,7 +266,8 @@ final class Controller {
             coldStartTimeout.clear();
         } else if (!coldStartTimeout.isStarted()
                 && view.assignment().getContainersList().stream()
-                        .noneMatch(entry -> members.getIncarnations().contains(entry.getOwner()))) {
+                        .noneMatch(entry -> members.getIncarnations().contains(entry.getOwner())
+                                && cluster.getHealth(entry.getOwner()).isAlive())) {
             coldStartTimeout.extendDeadline(SETTLING_PERIOD, nowNanos);
         }
         return coldStartTimeout.isRunning(nowNanos);

@@ -263,9 +263,12 @@ final class LiveMembers {
         if (getHealth(member).isExcluded()) {
             return;
         }
-        if (excludes && !getOtherDestinations(member).isEmpty()) {
+        boolean isCandidate = excludes && !getOtherDestinations(member).isEmpty();
+        if (isCandidate) {
             faultsByMember.put(member, fault);
-        } else {
+        }
+        // The limit on exclusions may spare a member with stalls.
+        if (!isCandidate || fault == Exclusion.STALLED) {
             getState(member).recordFault(fault, cluster.nowNanos());
         }
     }
@@ -320,7 +323,10 @@ final class LiveMembers {
                 && getState(member).isInBackoff(member, cluster.nowNanos())
                 && !getState(member).isInBackoffAfterStall(member, cluster.nowNanos())
                 && !cluster.view().hasContainers(member);
-        if (returning || !cluster.getHealth(member).isAlive()) {
+        if (returning) {
+            return HealthPolicy.Status.RETURNING;
+        }
+        if (!cluster.getHealth(member).isAlive()) {
             return HealthPolicy.Status.UNKNOWN;
         }
         return getAvailabilityIfIncluded(member).isDestination()

@@ -18,7 +18,7 @@ import java.time.Duration;
  *   <tr><td>LIVE<td>The entry is live<td>After FAILED, the backoff restarts, since the process may still be overloaded
  *   <tr><td>EXCLUDED<td>The entry has an exclusion<td>The backoff doubles
  *   <tr><td>DRAINING<td>The entry is draining<td>The end of the process is no failure
- *   <tr><td>FAILED<td>A LIVE or EXCLUDED entry is no longer live<td>The backoff doubles
+ *   <tr><td>FAILED<td>A LIVE or EXCLUDED entry is no longer live<td>The backoff doubles, unless the process has just returned and is still in it
  * </table>
  */
 final class MemberStateMachine {
@@ -95,7 +95,12 @@ final class MemberStateMachine {
     /** Records that the current process is not live. */
     void applyRemoval(long nowNanos) {
         if (state == State.LIVE || state == State.EXCLUDED) {
-            doubleBackoff(MIN_BACKOFF, nowNanos);
+            // A process that fails again in its backoff has had no container, so it has not shown the backoff to be too
+            // short.
+            if (!isReturning(nowNanos)) {
+                doubleBackoff(MIN_BACKOFF, nowNanos);
+            }
+            falseSuspicion = Suspicion.NONE;
             transitionTo(State.FAILED, nowNanos);
         }
     }
@@ -142,6 +147,11 @@ final class MemberStateMachine {
     /** Returns whether the cluster lacks this node's capacity if it is not live: it was in service recently, and was not drained. */
     boolean isMissed(long nowNanos) {
         return state == State.LIVE || state == State.EXCLUDED || (hasFailed() && !isHistoryExpired(nowNanos));
+    }
+
+    /** Returns whether the process has returned from a failover, and may not receive a container yet. */
+    boolean isReturning(long nowNanos) {
+        return state == State.LIVE && falseSuspicion != Suspicion.NONE && backoffPeriod.isRunning(nowNanos);
     }
 
     boolean isCurrentProcess(long member) {

@@ -29,7 +29,7 @@ final class MembershipPolicy {
     /** How long a suspicion must last while the whole cluster is impaired, to which a failover would add load. */
     private static final Duration SHARED_FAULT_DELAY = Duration.ofSeconds(15);
 
-    private final Map<String, MemberStateMachine> statesByNodeId = new HashMap<>();
+    private final Map<String, MemberStateMachine> statesByNodeId = new LinkedHashMap<>();
     private final Set<Long> suspectedMembers = new TreeSet<>();
     private Assignment observedAssignment = Assignment.getDefaultInstance();
 
@@ -115,8 +115,11 @@ final class MembershipPolicy {
 
     /** Returns whether the current {@code suspicion} of {@code member} justifies its failover although it still has a session. */
     boolean isConfirmed(Suspicion suspicion, Member member, Observation cluster) {
-        return cluster.nowNanos() - getState(member).getSuspicionStartNanos()
-                >= getFailoverDelay(suspicion, cluster).toNanos();
+        return hasSuspicionLasted(getFailoverDelay(suspicion, cluster), member, cluster);
+    }
+
+    private boolean hasSuspicionLasted(Duration duration, Member member, Observation cluster) {
+        return cluster.nowNanos() - getState(member).getSuspicionStartNanos() >= duration.toNanos();
     }
 
     /** Rewrites the members of {@code next}. At most one process of each node id is live. */
@@ -159,8 +162,9 @@ final class MembershipPolicy {
     private boolean isReturnGradual(Member member, Collection<MemberEntry> liveEntries, Observation cluster) {
         return getState(member).hasFailed()
                 && liveEntries.stream()
-                        .anyMatch(entry ->
-                                cluster.view().hasContainers(entry.getMember().getIncarnation()));
+                        .anyMatch(entry -> cluster.getHealth(entry).isAlive()
+                                && cluster.view()
+                                        .hasContainers(entry.getMember().getIncarnation()));
     }
 
     /** A drain is kept until its process returns, whose entry then has it, or until its node has restarted. */
@@ -228,6 +232,36 @@ final class MembershipPolicy {
     }
 
     private boolean isStoreFailureConfirmed(Member member, Observation cluster) {
-        return cluster.isStoreFailureLocal(member) && isConfirmed(Suspicion.STORE_FAILURE, member, cluster);
+        return cluster.isStoreFailureLocal(member)
+                && isConfirmed(Suspicion.STORE_FAILURE, member, cluster)
+                && (!cluster.canCommit(member)
+                        || hasSuspicionLasted(SHARED_FAULT_DELAY, member, cluster)
+                        || isCapacitySpare(member, cluster));
+    }
+
+    /**
+     * Returns whether the cluster can do without {@code member}, besides the nodes that have failed, are returning, or are suspected
+     * for longer. An exclusion for slowness does not count, since it yields to a failover.
+     */
+    private boolean isCapacitySpare(Member member, Observation cluster) {
+        long nowNanos = cluster.nowNanos();
+        MemberStateMachine own = getState(member);
+        List<MemberStateMachine> states = statesByNodeId.values().stream()
+                .filter(state -> state.isMissed(nowNanos))
+                .sorted(Comparator.comparingLong(state -> state.getSuspicionStartNanos() - nowNanos))
+                .toList();
+        long unavailableCount = 0;
+        boolean precedes = true;
+        for (MemberStateMachine state : states) {
+            if (state.equals(own)) {
+                precedes = false;
+            } else if (state.hasFailed()
+                    || state.isReturning(nowNanos)
+                    || (precedes && state.getSuspicion() != Suspicion.NONE)) {
+                unavailableCount++;
+            }
+        }
+        // The failover of a returning member would move no container.
+        return !own.isReturning(nowNanos) && unavailableCount < HealthPolicy.getMaxUnavailableCount(states.size());
     }
 }

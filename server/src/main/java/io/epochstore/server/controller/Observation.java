@@ -97,10 +97,14 @@ final class Observation {
 
     /** Returns whether {@code member} lacks a bucket, unless it can commit appends and every live member lacks one too. */
     boolean lacksStore(Member member) {
-        PeerHealth health = getHealth(member.getIncarnation());
-        StoreHealth logHealth = health.heartbeat().getLogHealth();
-        return health.hasStoreHealth(StoreHealth.UNREACHABLE)
-                && ((logHealth != StoreHealth.VERIFIED && logHealth != StoreHealth.REACHABLE) || storeReached.get());
+        return getHealth(member.getIncarnation()).hasStoreHealth(StoreHealth.UNREACHABLE)
+                && (!canCommit(member) || storeReached.get());
+    }
+
+    /** Returns whether {@code member} reaches the buckets that some appends need. */
+    boolean canCommit(Member member) {
+        StoreHealth logHealth = getHealth(member.getIncarnation()).heartbeat().getLogHealth();
+        return logHealth == StoreHealth.VERIFIED || logHealth == StoreHealth.REACHABLE;
     }
 
     /** Returns whether {@code member} cannot read what the observer writes. */

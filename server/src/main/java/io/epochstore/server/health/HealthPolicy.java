@@ -19,7 +19,7 @@ public final class HealthPolicy {
     private final Map<Long, MemberHealth> healths = new LinkedHashMap<>();
     private final boolean recoveryDue;
 
-    /** How many further members may be excluded for slow probes. */
+    /** How many further members may be excluded for slow probes or stalls. */
     private int remainingExclusionCount;
 
     /** What placement may do with a member, apart from its health. */
@@ -29,6 +29,8 @@ public final class HealthPolicy {
         UNAVAILABLE,
         /** It has no current probe results, so its health stays as it is. */
         UNKNOWN,
+        /** It is empty and in the backoff of a failover. Its health stays as it is, and it counts towards the limit on exclusions. */
+        RETURNING,
         DRAINING
     }
 
@@ -45,7 +47,11 @@ public final class HealthPolicy {
     private HealthPolicy(List<Input> members, int failedCount, boolean recoveryDue) {
         this.members = members;
         this.recoveryDue = recoveryDue;
-        this.remainingExclusionCount = getMaxUnavailableCount(members.size() + failedCount) - failedCount;
+        this.remainingExclusionCount = getMaxUnavailableCount(members.size() + failedCount)
+                - failedCount
+                - (int) members.stream()
+                        .filter(input -> input.status() == Status.RETURNING)
+                        .count();
         members.forEach(input -> healths.put(input.member(), input.health()));
     }
 
@@ -69,7 +75,8 @@ public final class HealthPolicy {
                 .orElse(-1);
         // A member that has recovered yields its exclusion to a faulty one, but two faulty members must not take turns.
         members.stream()
-                .sorted(Comparator.comparing((Input input) -> !isExclusionMandatory(input))
+                .sorted(Comparator.comparing((Input input) ->
+                                !isExclusionMandatory(input) && input.health().exclusion() != Exclusion.STALLED)
                         .thenComparing(input -> !isFaulty(input))
                         .thenComparing(input -> !input.health().isExcluded())
                         .thenComparingInt(Input::scorePercent))
@@ -91,7 +98,7 @@ public final class HealthPolicy {
     }
 
     private MemberHealth planIncludedMember(Input input) {
-        if (input.status() == Status.UNKNOWN) {
+        if (input.status() == Status.UNKNOWN || input.status() == Status.RETURNING) {
             return input.health();
         }
         if (isFaulty(input) && (remainingExclusionCount > 0 || isExclusionMandatory(input)) && hasReplacement(input)) {
@@ -134,8 +141,12 @@ public final class HealthPolicy {
         return input.scorePercent() < MIN_SCORE_PERCENT || input.fault() != Exclusion.NOT_EXCLUDED;
     }
 
-    /** The limit on exclusions preserves capacity, and such a member has none. At most half are outliers from the median. */
+    /**
+     * The limit on exclusions preserves capacity, and such a member has none. At most half are outliers from the median. A member with
+     * stalls loses each stalled container in any case.
+     */
     private static boolean isExclusionMandatory(Input input) {
-        return input.scorePercent() == 0 || input.fault() != Exclusion.NOT_EXCLUDED;
+        return input.scorePercent() == 0
+                || (input.fault() != Exclusion.NOT_EXCLUDED && input.fault() != Exclusion.STALLED);
     }
 }

@@ -13,6 +13,7 @@ import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
@@ -21,15 +22,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import io.epochstore.runtime.Environment;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
@@ -200,7 +200,8 @@ class CoordinatorTest {
                 // The previous heartbeat is written in the background.
                 long polledSequence;
                 do {
-                    polledSequence = coordinator.pollHeartbeat(self).join().orElseThrow().getSequence();
+                    polledSequence =
+                            coordinator.pollHeartbeat(self).join().orElseThrow().getSequence();
                 } while (polledSequence < sequence);
                 assertThat(polledSequence).isEqualTo(sequence);
                 requests.acquire();
@@ -328,21 +329,29 @@ class CoordinatorTest {
         try (Coordinator controller = startCoordinator(1, RetentionPause.INITIAL)) {
             assertThat(isClusterDown()).as("a new cluster").isFalse();
 
-            Member member = controller.getView().registrations().values().iterator().next();
-            controller.updateAssignment(controller::getView, next -> next.setController(member.getIncarnation())
-                    .addMembers(MemberEntry.newBuilder().setMember(member).setLive(true))
-                    .getContainersBuilder(0)
-                    .setOwner(member.getIncarnation())
-                    .setEpoch(1));
+            Member member =
+                    controller.getView().registrations().values().iterator().next();
+            controller.updateAssignment(
+                    controller::getView,
+                    next -> next.setController(member.getIncarnation())
+                            .addMembers(
+                                    MemberEntry.newBuilder().setMember(member).setLive(true))
+                            .getContainersBuilder(0)
+                            .setOwner(member.getIncarnation())
+                            .setEpoch(1));
             assertThat(isClusterDown()).as("a silent controller with a session").isTrue();
 
             var sequence = new AtomicLong();
-            controller.setHeartbeatRequestListener(() -> controller.relayHeartbeat(
-                    Heartbeat.newBuilder().setSequence(sequence.incrementAndGet()).build()));
+            controller.setHeartbeatRequestListener(() -> controller.relayHeartbeat(Heartbeat.newBuilder()
+                    .setSequence(sequence.incrementAndGet())
+                    .build()));
             // A loaded machine may delay the answer beyond the polls.
-            assertThat(IntStream.range(0, 20).allMatch(_ -> isClusterDown())).as("a controller that answers").isFalse();
+            assertThat(IntStream.range(0, 20).allMatch(_ -> isClusterDown()))
+                    .as("a controller that answers")
+                    .isFalse();
 
-            controller.updateAssignment(controller::getView, next -> next.getContainersBuilder(0).clearOwner());
+            controller.updateAssignment(
+                    controller::getView, next -> next.getContainersBuilder(0).clearOwner());
             assertThat(isClusterDown()).as("a container without an owner").isTrue();
         }
     }

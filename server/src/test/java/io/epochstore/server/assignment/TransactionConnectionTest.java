@@ -132,7 +132,9 @@ class TransactionConnectionTest {
                         Member.newBuilder().setIncarnation(1).build())) {
             coordinator.start(RetentionPause.INITIAL);
             coordinator.setRegistrationsWatched(true);
-            ClusterView view = coordinator.awaitView(ClusterView::hasRegistrations, Duration.ofSeconds(30)).orElseThrow();
+            ClusterView view = coordinator
+                    .awaitView(ClusterView::hasRegistrations, Duration.ofSeconds(30))
+                    .orElseThrow();
             var received = new CompletableFuture<Boolean>();
             var released = new CompletableFuture<Boolean>();
             proxy.setTransactionFilter(() -> {
@@ -166,7 +168,8 @@ class TransactionConnectionTest {
                     .isInstanceOf(KeeperException.ConnectionLossException.class);
             for (int version = 0; version < 5; version++) {
                 assertThat(proxied.isConnected()).isTrue();
-                proxied.setDataAsync(List.of(createUpdate("stored", version)), tasks).join();
+                proxied.setDataAsync(List.of(createUpdate("stored", version)), tasks)
+                        .join();
             }
 
             assertThat(proxied.getData(PATH, null).version()).isEqualTo(5);

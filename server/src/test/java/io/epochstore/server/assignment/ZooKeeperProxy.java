@@ -63,7 +63,9 @@ final class ZooKeeperProxy implements AutoCloseable {
                 int length = input.readInt();
                 ByteBuffer packet = ByteBuffer.allocate(Integer.BYTES + length).putInt(length);
                 input.readFully(packet.array(), Integer.BYTES, length);
-                if (hasHeader && packet.getInt(2 * Integer.BYTES) == OpCode.multi && !transactionFilter.getAsBoolean()) {
+                if (hasHeader
+                        && packet.getInt(2 * Integer.BYTES) == OpCode.multi
+                        && !transactionFilter.getAsBoolean()) {
                     return;
                 }
                 server.getOutputStream().write(packet.array());

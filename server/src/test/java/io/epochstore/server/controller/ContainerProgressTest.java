@@ -56,6 +56,22 @@ class ContainerProgressTest extends ControllerFixture {
         assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
     }
 
+    @Test
+    void stallsExcludeNoMemberBeyondAThirdOfTheCluster() {
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        runForSeconds(1);
+        int[] stalledIds = IntStream.range(0, CONTAINER_COUNT)
+                .filter(id -> owners[id] == 2)
+                .limit(2)
+                .toArray();
+        stalls = (member, containerId) -> member == 2 && (containerId == stalledIds[0] || containerId == stalledIds[1]);
+
+        runForSeconds(30);
+
+        assertThat(getExclusions()).isEmpty();
+        assertThat(countContainers(2)).isEqualTo(4);
+    }
+
     /** Member 1 has had slow appends, and member 3 is idle. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipPolicyTest extends ControllerFixture {
     @Test
@@ -69,8 +70,21 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"SILENCE, 1, 2", "SILENCE, 5, 6", "STORE, 1, 2", "STORE, 5, 6"})
-    void recurringStallsCauseBoundedFailoversUntilTheyCease(Stall stall, int seconds, int expectedFailoverCount) {
+    @CsvSource({
+        "SILENCE, true, 1, 2",
+        "SILENCE, true, 5, 6",
+        "STORE, false, 1, 2",
+        "STORE, false, 5, 6",
+        "STORE, true, 1, 1",
+        "STORE, true, 5, 4"
+    })
+    void recurringStallsCauseBoundedFailoversUntilTheyCease(
+            Stall stall, boolean canCommit, int seconds, int expectedFailoverCount) {
+        if (!canCommit) {
+            for (long member = 2; member <= 3; member++) {
+                heartbeatEdits.put(member, heartbeat -> heartbeat.setLogHealth(heartbeat.getStoreHealth()));
+            }
+        }
         assertThat(IntStream.range(0, 100).filter(index -> causesFailover(stall, 2 + index % 2, seconds)))
                 .hasSize(expectedFailoverCount);
 
@@ -140,6 +154,36 @@ class MembershipPolicyTest extends ControllerFixture {
         assertThat(causesFailover(Stall.SILENCE, 3, 1)).isTrue();
         assertThat(causesFailover(Stall.STORE, 3, 14)).isFalse();
         assertThat(causesFailover(Stall.STORE, 3, 16)).isTrue();
+    }
+
+    @Test
+    void failuresWithinABackoffDoNotLengthenIt() {
+        for (int index = 0; index < 6; index++) {
+            assertThat(causesFailover(Stall.SILENCE, 2, 2)).isTrue();
+            assertThat(countContainers(2)).isZero();
+        }
+
+        runForSeconds(10);
+
+        assertThat(countContainers(2)).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void membersThatCanCommitFailOverBeyondAThirdOnlyAfterADelay(boolean firstHasReturned) {
+        if (firstHasReturned) {
+            assertThat(causesFailover(Stall.STORE, 2, 1)).isTrue();
+        } else {
+            storeHealths.put(2L, StoreHealth.UNREACHABLE);
+        }
+        storeHealths.putAll(Map.of(1L, StoreHealth.VERIFIED, 3L, StoreHealth.UNREACHABLE));
+
+        runForSeconds(3);
+        assertThat(countContainers(2)).isZero();
+        assertThat(countContainers(3)).isGreaterThanOrEqualTo(4);
+
+        runForSeconds(13);
+        assertThat(countContainers(3)).isZero();
     }
 
     @Test

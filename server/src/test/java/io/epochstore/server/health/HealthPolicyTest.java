@@ -51,6 +51,13 @@ class HealthPolicyTest {
     }
 
     @Test
+    void returningMembersCountTowardsTheLimit() {
+        statuses.put(2L, Status.RETURNING);
+
+        assertThat(planWeights(20, 30, 100, 100, 100, 100)).containsExactly(0, 30, 100, 100, 100, 100);
+    }
+
+    @Test
     void membersWhoseProbesFailAreExcludedBeyondTheLimit() {
         assertThat(planWeights(0, 0, 100, 100, 100)).containsExactly(0, 0, 100, 100, 100);
     }

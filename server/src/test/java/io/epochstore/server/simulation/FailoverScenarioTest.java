@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -532,6 +533,34 @@ class FailoverScenarioTest {
         KnownBug.expectFailure(
                 "bug-repeated-crashes-exceed-call-bound",
                 () -> assertThat(longerLatency).isLessThan(MAX_CALL_LATENCY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void coldStartAfterACrashSpreadsTheContainersAtOnce(long seed) {
+        ClusterSimulation.runScript(seed, 3, run -> {
+            AssignmentObserver assignments = run.getCluster().getAssignments();
+            Set<Long> crashedOwners = listOwners(assignments.getAssignment());
+            List<Cancellable> crashes =
+                    run.getCluster().getNodeHosts().stream().map(run::crashNode).toList();
+            for (Cancellable crash : crashes) {
+                run.getScheduler().sleep(Duration.ofMillis(100 + 100 * seed));
+                crash.cancel();
+            }
+
+            assertThat(run.waitUntil(() -> assignments.getAssignment().getContainersList().stream()
+                            .allMatch(entry -> entry.getServing() && !crashedOwners.contains(entry.getOwner()))))
+                    .isTrue();
+            assertThat(listOwners(assignments.getAssignment()))
+                    .hasSize(
+                            Math.min(crashes.size(), assignments.getAssignment().getContainersCount()));
+        });
+    }
+
+    private static Set<Long> listOwners(Assignment assignment) {
+        return assignment.getContainersList().stream()
+                .map(ContainerEntry::getOwner)
+                .collect(Collectors.toSet());
     }
 
     /** A member that answers through ZooKeeper runs, so the node must not bypass its verification. */
