@@ -20,6 +20,7 @@ import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.protocol.Routing;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -39,6 +41,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -98,6 +101,27 @@ class KafkaDamageTest {
     }
 
     @Test
+    void runningConsumerSkipsNoRecordOfAPartitionThatStartsAgainEmpty() throws Exception {
+        List<TopicPartition> partitions = clients.createTopic("erased", 1, Map.of());
+        clients.produceRecords(partitions, 10);
+        try (var consumer = clients.createMember("erased", "classic", Map.of())) {
+            consumer.assign(partitions);
+            // This is the position after the records, without a pending fetch that would find the partition empty.
+            consumer.seek(partitions.getFirst(), new OffsetAndMetadata(10, Optional.of(0), ""));
+            assertThat(consumer.position(partitions.getFirst())).isEqualTo(10);
+
+            runSegmentCommand(
+                    0,
+                    "erase",
+                    listPartitions(partitions.getFirst().topic()).getFirst().name(),
+                    "--yes");
+            clients.produceRecords(partitions, 15);
+
+            assertThat(pollRecords(consumer, 1).getFirst().offset()).isZero();
+        }
+    }
+
+    @Test
     void recoveryOfAWholeTopicFailsWhileAPartitionIsLost() throws Exception {
         List<TopicPartition> partitions = clients.createTopic("lost", 2, Map.of());
         String topic = partitions.getFirst().topic();
@@ -119,17 +143,27 @@ class KafkaDamageTest {
 
     @Test
     void partitionKeepsItsLongerLimitUntilTheRepairOfTheCatalogIsReleased() throws Exception {
-        List<TopicPartition> partitions = clients.createTopic("repaired", 1, Map.of("retention.ms", "3600000"));
+        List<TopicPartition> partitions = clients.createTopic("repaired", 1, Map.of("retention.ms", "7200000"));
         String topic = partitions.getFirst().topic();
         clients.produceRecords(partitions, 1);
         String store = "--store=" + cluster.processes().getStoreUri();
+        String repository = "--repository="
+                + StoreUri.parse(cluster.processes().getStoreUri()).appendPrefix("backups/");
+        runCommand(0, "backup", "create", repository, store, "--server=" + address);
+        clients.changeSetting(topic, "retention.ms", "3600000");
         repairCatalogContainer(store);
-        // The copy has no limit, as after the loss of the entry that removed it.
+        // The copy has the longer limit, as after the loss of the entry that lengthened it.
         String name = listPartitions(topic).getFirst().name();
         runSegmentCommand(0, "delete", name, "--yes");
-        runSegmentCommand(0, "recover", name);
+        runCommand(0, "restore", repository, "--segment=" + name, "--server=" + address);
 
         clients.changeSetting(topic, "max.message.bytes", "5000");
+        assertThat(listPartitions(topic).getFirst().retention().maxAgeMillis()).isEqualTo(7_200_000);
+
+        // A copy without a limit stays so too.
+        runSegmentCommand(0, "delete", name, "--yes");
+        runSegmentCommand(0, "recover", name);
+        clients.changeSetting(topic, "max.message.bytes", "5500");
         assertThat(listPartitions(topic).getFirst().retention().maxAgeMillis()).isZero();
 
         runCommand(0, "repair", "release", store);

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ClientCredentials;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentSelector;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.kafka.wire.SupportedApi;
 import io.epochstore.localcluster.ClusterCredentials;
 import io.epochstore.localcluster.ClusterSpec;
@@ -208,6 +210,13 @@ class KafkaSecurityTest {
                     .hasCauseInstanceOf(PolicyViolationException.class);
             operator.produceRecords(partitions, 1);
             client.getRules().releaseHold("case", selectors).join();
+            long catalogId =
+                    client.getSegmentInfo(KafkaSegments.CATALOG_NAME).join().segmentId();
+            for (long segmentId :
+                    List.of(catalogId, client.createSegment("unaudited").join().segmentId())) {
+                client.updateAttributes(segmentId, new AttributeUpdate().put(9, 0, ByteString.copyFromUtf8("value")))
+                        .join();
+            }
 
             operator.commitOffset("audited", partitions.getFirst(), 1);
             try (var consumer = operator.createMember("manual", "classic", Map.of())) {
@@ -249,6 +258,10 @@ class KafkaSecurityTest {
                 "DeleteGroups request=.*audited")) {
             assertThat(log).containsPattern("AuditLog .*principal=\"operator\" .*method=Kafka/" + line);
         }
+        assertThat(log)
+                .containsPattern(
+                        "principal=\"admin\" .*method=UpdateAttributes result=OK name=\"" + KafkaSegments.CATALOG_NAME)
+                .containsOnlyOnce("method=UpdateAttributes request=");
         assertThat(log).containsOnlyOnce("manual " + topic + ":0=5");
     }
 

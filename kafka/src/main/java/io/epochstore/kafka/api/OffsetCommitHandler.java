@@ -10,6 +10,7 @@ import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.RemotePartitions;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
+import io.epochstore.kafka.wire.ClientLibrary;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.runtime.Parallel;
@@ -123,7 +124,8 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
             return Optional.of(CompletableFuture.completedFuture(createResponse(body, errors)));
         }
         MemberContext member = access.createMemberContext();
-        var commit = new OffsetCommit();
+        var commit = new OffsetCommit(
+                request.getLibrary() == ClientLibrary.JAVA || request.getLibrary() == ClientLibrary.LIBRDKAFKA);
         Optional<CompletableFuture<OffsetCommitResponseData>> result = access.await(access.submitAction(
                 body.groupId(),
                 access.chargeToCaller(group -> mayReplace(findStoredIds(group, accepted), topics, replacedIds)

@@ -6,6 +6,7 @@ import io.epochstore.kafka.partition.PartitionOrigin;
 import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.protocol.v1.SegmentDescription;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -92,12 +93,13 @@ public record CommittedOffset(
      * segment. An offset that was committed ahead of all records looks the same, and its group then repeats records.
      */
     boolean precedesReplacement(PartitionEnds.End end) {
+        List<PartitionOrigin> origins = end.listKnownOrigins();
         return lineage.isEmpty()
                 && offset > 0
-                && (end.origins().isEmpty()
+                && (origins.isEmpty()
                         ? end.endOffset() == 0
-                        : end.origins().getLast().firstOffset() == 0
-                                && end.origins().getLast().timeMillis() > commitTimeMillis);
+                        : origins.getLast().firstOffset() == 0
+                                && origins.getLast().timeMillis() > commitTimeMillis);
     }
 
     /**

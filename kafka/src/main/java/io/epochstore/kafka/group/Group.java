@@ -250,6 +250,17 @@ public final class Group {
         return log.getRecords().listOffsets();
     }
 
+    /** Skips the {@code offsets} that a later commit has replaced. */
+    void removeOffsetsWithoutMembers(List<CommittedOffset> offsets) {
+        if (!hasMembers()) {
+            executeInBackground(_ -> new CoordinatorResult<>(offsets.stream()
+                    .filter(offset -> findOffset(offset.partition()).equals(Optional.of(offset)))
+                    .map(offset ->
+                            CoordinatorRecord.tombstone(GroupRecords.createOffsetKey(groupId, offset.partition())))
+                    .toList()));
+        }
+    }
+
     void executeInBackground(Operation<Void> operation) {
         var _ = execute(Consistency.LOCAL, operation);
     }

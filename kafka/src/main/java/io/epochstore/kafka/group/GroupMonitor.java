@@ -47,8 +47,8 @@ public final class GroupMonitor implements AutoCloseable {
     /** How long a group without members and offsets remains after its last request. */
     private static final Duration UNUSED_GROUP_RETENTION = Duration.ofMinutes(10);
 
-    /** The offsets of a deleted topic remain for this time after their commit, so that they return with a restored topic. */
-    private static final Duration DELETED_TOPIC_RETENTION = Duration.ofDays(7);
+    /** An offset whose topic or record is removed remains for this time after its commit, so that it returns with a restored topic. */
+    private static final Duration OBSOLETE_OFFSET_RETENTION = Duration.ofDays(7);
 
     private static final int MAX_CONCURRENT_LOOKUPS = 128;
 
@@ -190,6 +190,7 @@ public final class GroupMonitor implements AutoCloseable {
                         }
                         addMissingLineages(entry.group(), topic, current, ends);
                         removeObsoleteOffsets(entry.group(), topic, topicOffsets);
+                        removeOutOfRangeOffsets(entry.group(), current, ends);
                     });
         }
         lagGauge.register(rows, /* overwrite= */ true);
@@ -229,7 +230,7 @@ public final class GroupMonitor implements AutoCloseable {
                     && offset.lineage().isEmpty()
                     && !offset.mayDiverge(topic, end.segment())
                     && !offset.precedesReplacement(end)) {
-                confirmedEnds.put(new OffsetCommit.Unconfirmed(offset, /* isRepeated= */ false), end);
+                confirmedEnds.put(new OffsetCommit.Unconfirmed(offset, /* hasExactEpoch= */ false), end);
             }
         }
         if (!confirmedEnds.isEmpty()) {
@@ -240,7 +241,7 @@ public final class GroupMonitor implements AutoCloseable {
     }
 
     private void removeObsoleteOffsets(Group group, Topic entry, List<CommittedOffset> offsets) {
-        long oldestRetainedMillis = environment.clock().currentTimeMillis() - DELETED_TOPIC_RETENTION.toMillis();
+        long oldestRetainedMillis = getOldestRetainedMillis();
         List<GroupCoordinatorShard.DeletedTopic> deletedTopics = offsets.stream()
                 .filter(offset -> !entry.isActive() || Topic.getSerial(offset.topicId()) != entry.serial())
                 .collect(Collectors.toMap(CommittedOffset::topicId, CommittedOffset::commitTimeMillis, Math::max))
@@ -253,6 +254,27 @@ public final class GroupMonitor implements AutoCloseable {
             groups.getExecutor()
                     .execute(() -> group.executeInBackground(shard -> shard.onTopicsDeleted(deletedTopics)));
         }
+    }
+
+    /** A consumer resets its position both without an offset and at one that retention has passed, so the removal changes no position. */
+    private void removeOutOfRangeOffsets(
+            Group group, List<CommittedOffset> offsets, Map<TopicPartition, PartitionEnds.End> ends) {
+        long oldestRetainedMillis = getOldestRetainedMillis();
+        List<CommittedOffset> expired = offsets.stream()
+                .filter(offset -> {
+                    PartitionEnds.End end = ends.get(offset.partition());
+                    return offset.commitTimeMillis() < oldestRetainedMillis
+                            && end != null
+                            && offset.offset() < requireNonNull(startOffsets.get(StartPosition.ofEnd(end)));
+                })
+                .toList();
+        if (!expired.isEmpty()) {
+            groups.getExecutor().execute(() -> group.removeOffsetsWithoutMembers(expired));
+        }
+    }
+
+    private long getOldestRetainedMillis() {
+        return environment.clock().currentTimeMillis() - OBSOLETE_OFFSET_RETENTION.toMillis();
     }
 
     /** Leaves out the keys whose lookups fail. The next round repeats them. */

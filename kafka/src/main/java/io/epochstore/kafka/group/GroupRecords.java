@@ -138,12 +138,16 @@ final class GroupRecords {
                 .toList();
     }
 
-    Optional<CommittedOffset> findOffset(String groupId, TopicPartition partition) {
-        OffsetCommitKey key = new OffsetCommitKey()
+    static OffsetCommitKey createOffsetKey(String groupId, TopicPartition partition) {
+        return new OffsetCommitKey()
                 .setGroup(groupId)
                 .setTopic(partition.topic())
                 .setPartition(partition.partition());
-        return Optional.ofNullable(entries.get(key)).flatMap(GroupRecords::toOffset);
+    }
+
+    Optional<CommittedOffset> findOffset(String groupId, TopicPartition partition) {
+        return Optional.ofNullable(entries.get(createOffsetKey(groupId, partition)))
+                .flatMap(GroupRecords::toOffset);
     }
 
     /** Returns the encoded size of all records other than offsets. */

@@ -2,6 +2,7 @@ package io.epochstore.kafka.group;
 
 import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionLineage;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,14 +29,40 @@ public final class OffsetCommit {
     /** The first version of the record that has tagged fields. */
     private static final short VALUE_VERSION = 4;
 
+    private final boolean hasExactEpochs;
     private final List<Unconfirmed> unconfirmedOffsets = new ArrayList<>();
 
     /**
      * A stored offset whose lineage the caller must compare with its partition.
      *
-     * @param isRepeated whether its predecessor had the same offset
+     * @param hasExactEpoch whether a leader epoch of the offset is that of the record before it. Some clients commit a constant one
      */
-    public record Unconfirmed(CommittedOffset offset, boolean isRepeated) {}
+    public record Unconfirmed(CommittedOffset offset, boolean hasExactEpoch) {
+        /**
+         * Returns the lineage that the offset refers to. A consumer that has outlived a restore or a repair still commits its position among
+         * the lost records. That is beyond the end of the partition, or of its own leader epoch.
+         */
+        PartitionLineage findLineage(PartitionEnds.End end) {
+            PartitionLineage current = PartitionLineage.ofEnd(end);
+            if (offset.lineage().isEmpty()
+                    && !end.segment().hasFork()
+                    && current.firstOffsets().size() == 1) {
+                // The partition has lost no records, and Kafka permits any offset.
+                return current;
+            }
+            boolean usesEpoch = hasExactEpoch && offset.leaderEpoch() > LeaderEpochs.NONE;
+            long endOffset = usesEpoch ? end.findEpochEndOffset(offset.leaderEpoch()) : end.endOffset();
+            if (offset.offset() <= endOffset) {
+                return current;
+            }
+            return offset.lineage().orElseGet(() -> current.addLostBranch(endOffset));
+        }
+    }
+
+    /** See {@link Unconfirmed} for {@code hasExactEpochs}. */
+    public OffsetCommit(boolean hasExactEpochs) {
+        this.hasExactEpochs = hasExactEpochs;
+    }
 
     public CompletableFuture<OffsetCommitResponseData> storeOffsets(
             Group group, MemberContext member, OffsetCommitRequestData body) {
@@ -60,20 +87,16 @@ public final class OffsetCommit {
         List<CoordinatorRecord> records = new ArrayList<>();
         ends.forEach((unconfirmed, end) -> {
             CommittedOffset stored = unconfirmed.offset();
-            // A consumer that has outlived a repair repeats its position, which still refers to the lost records.
-            if (unconfirmed.isRepeated() && stored.lineage().isPresent() && stored.offset() > end.endOffset()) {
+            PartitionLineage lineage = unconfirmed.findLineage(end);
+            if (stored.lineage().equals(Optional.of(lineage))) {
                 return;
             }
             group.findOffset(stored.partition())
                     .filter(current -> current.topicId().equals(stored.topicId())
                             && current.lineage().equals(stored.lineage()))
                     .ifPresent(current -> records.add(CoordinatorRecord.record(
-                            new OffsetCommitKey()
-                                    .setGroup(group.getId())
-                                    .setTopic(stored.partition().topic())
-                                    .setPartition(stored.partition().partition()),
-                            new ApiMessageAndVersion(
-                                    current.encodeWithLineage(PartitionLineage.ofEnd(end)), VALUE_VERSION))));
+                            GroupRecords.createOffsetKey(group.getId(), stored.partition()),
+                            new ApiMessageAndVersion(current.encodeWithLineage(lineage), VALUE_VERSION))));
         });
         return group.execute(Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(records));
     }
@@ -86,9 +109,7 @@ public final class OffsetCommit {
         if (previous.filter(offset -> offset.commitTimeMillis() / CONFIRMATION_INTERVAL_MILLIS
                         == value.commitTimestamp() / CONFIRMATION_INTERVAL_MILLIS)
                 .isEmpty()) {
-            unconfirmedOffsets.add(new Unconfirmed(
-                    CommittedOffset.fromRecord(key, value),
-                    previous.filter(offset -> offset.offset() == value.offset()).isPresent()));
+            unconfirmedOffsets.add(new Unconfirmed(CommittedOffset.fromRecord(key, value), hasExactEpochs));
         }
     }
 }

@@ -79,6 +79,9 @@ public final class Partition {
 
     private volatile boolean evicted;
 
+    /** The catalog's answer for the latest segment that had no append under its id. */
+    private volatile boolean mayFollowLostRecords;
+
     private static final class StateRead {
         final CompletableFuture<State> result = new CompletableFuture<>();
 
@@ -243,6 +246,19 @@ public final class Partition {
         }
     }
 
+    /** Returns the origins of {@code previous} with that of a first append under its id. */
+    PartitionOrigins addOrigin(State previous) {
+        boolean needsPredecessor = mayFollowLostRecords
+                && previous.origins().origins().isEmpty()
+                && previous.tail().endOffset() == 0;
+        PartitionOrigins origins =
+                needsPredecessor ? previous.origins().addLatest(PartitionOrigin.UNKNOWN) : previous.origins();
+        return origins.addLatest(new PartitionOrigin(
+                previous.segmentId(),
+                previous.tail().endOffset(),
+                environment.clock().currentTimeMillis()));
+    }
+
     /** Returns a recent durable state. The future is incomplete only while no state is known, and the waiters then run after it. */
     public CompletableFuture<State> getRecentState() {
         State known;
@@ -347,7 +363,10 @@ public final class Partition {
         return recoverFromAbsence(readUnconfirmedState(), this::createSegment)
                 .thenCompose(found -> found.findOrigin().isPresent()
                         ? CompletableFuture.completedFuture(found.segmentId())
-                        : listing.confirmListing().thenApply(_ -> found.segmentId()));
+                        : listing.confirmListing().thenApply(hasLoss -> {
+                            mayFollowLostRecords = hasLoss;
+                            return found.segmentId();
+                        }));
     }
 
     /** The container's linearizable read keeps a fenced owner from reporting a segment as missing. */

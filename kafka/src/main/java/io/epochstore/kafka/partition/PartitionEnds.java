@@ -13,7 +13,21 @@ public interface PartitionEnds {
      *
      * @param origins those of all ids under which the segment got an append
      */
-    record End(SegmentDescription segment, long endOffset, List<PartitionOrigin> origins) {}
+    record End(SegmentDescription segment, long endOffset, List<PartitionOrigin> origins) {
+        /** Returns the offset after the last record of the latest leader epoch up to {@code epoch}. */
+        public long findEpochEndOffset(int epoch) {
+            return PartitionEpochs.ofOrigins(new PartitionOrigins(origins))
+                    .findEnd(epoch, endOffset)
+                    .endOffset();
+        }
+
+        /** Omits {@link PartitionOrigin#UNKNOWN}, which has no records. */
+        public List<PartitionOrigin> listKnownOrigins() {
+            return origins.stream()
+                    .filter(origin -> !origin.equals(PartitionOrigin.UNKNOWN))
+                    .toList();
+        }
+    }
 
     End readEnd(Topic topic, int partitionIndex, Deadline deadline);
 

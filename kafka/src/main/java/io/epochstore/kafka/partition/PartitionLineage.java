@@ -13,11 +13,14 @@ import java.util.stream.Stream;
  * @param firstOffsets for each id that the segment has had, the offset at which its appends start. The current id is first
  */
 public record PartitionLineage(ImmutableMap<Long, Long> firstOffsets) {
+    /** Stands for the id under which the lost records were appended. No segment has it. */
+    private static final long LOST_SEGMENT_ID = -2;
+
     public static PartitionLineage ofEnd(PartitionEnds.End end) {
         Map<Long, Long> offsets = new LinkedHashMap<>();
         // The id has no origin before its first append.
         offsets.put(end.segment().getSegmentId(), end.endOffset());
-        end.origins().forEach(origin -> offsets.put(origin.segmentId(), origin.firstOffset()));
+        end.listKnownOrigins().forEach(origin -> offsets.put(origin.segmentId(), origin.firstOffset()));
         return new PartitionLineage(ImmutableMap.copyOf(offsets));
     }
 
@@ -34,6 +37,16 @@ public record PartitionLineage(ImmutableMap<Long, Long> firstOffsets) {
         firstOffsets.forEach(
                 (segmentId, firstOffset) -> output.putLong(segmentId).putLong(firstOffset));
         return output.array();
+    }
+
+    /** Returns a lineage that diverges from this one at {@code maxOffset}, or earlier at the first append under the current id. */
+    public PartitionLineage addLostBranch(long maxOffset) {
+        return new PartitionLineage(ImmutableMap.<Long, Long>builder()
+                .put(
+                        LOST_SEGMENT_ID,
+                        Math.min(maxOffset, firstOffsets.values().iterator().next()))
+                .putAll(firstOffsets)
+                .buildOrThrow());
     }
 
     public long getSegmentId() {

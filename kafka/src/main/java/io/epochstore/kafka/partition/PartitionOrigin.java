@@ -6,4 +6,7 @@ package io.epochstore.kafka.partition;
  *
  * @param timeMillis the wall-clock time of that append
  */
-public record PartitionOrigin(long segmentId, long firstOffset, long timeMillis) {}
+public record PartitionOrigin(long segmentId, long firstOffset, long timeMillis) {
+    /** Precedes the first append to a segment that may have replaced one with records, so that this append starts a later leader epoch. */
+    public static final PartitionOrigin UNKNOWN = new PartitionOrigin(-1, 0, 0);
+}

@@ -42,6 +42,7 @@ public final class PartitionWriter {
     private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(5);
 
     private final Partition partition;
+    private final Environment environment;
     private final Clock clock;
     private final SerialExecutor executor;
     private final ProducerCache producerCache;
@@ -97,6 +98,7 @@ public final class PartitionWriter {
     private static final class Generation {
         final SegmentAppender appender;
         final StoredProducers storedProducers;
+        final ProducerExpiry expiry;
         final Map<Long, ActiveProducer> producers = new HashMap<>();
         Partition.State state;
 
@@ -108,7 +110,12 @@ public final class PartitionWriter {
 
         boolean isRetryScheduled;
 
-        Generation(SegmentAppender appender, StoredProducers storedProducers, Partition.State state) {
+        Generation(
+                SegmentAppender appender,
+                StoredProducers storedProducers,
+                ProducerExpiry expiry,
+                Partition.State state) {
+            this.expiry = expiry;
             this.appender = appender;
             this.storedProducers = storedProducers;
             this.state = state;
@@ -117,6 +124,7 @@ public final class PartitionWriter {
 
     PartitionWriter(Partition partition, Environment environment, ProducerCache producerCache) {
         this.partition = partition;
+        this.environment = environment;
         this.clock = environment.clock();
         this.executor = environment.scheduler().newSerialExecutor();
         this.producerCache = producerCache;
@@ -204,7 +212,11 @@ public final class PartitionWriter {
             Partition.checkSameSegment(segmentId, state.segmentId());
             partition.installState(state);
             partition.checkEndIsProved(state);
-            return new Generation(appender, new StoredProducers(partition, segmentId, producerCache, executor), state);
+            return new Generation(
+                    appender,
+                    new StoredProducers(partition, segmentId, producerCache, executor),
+                    new ProducerExpiry(partition, environment, state),
+                    state);
         }));
     }
 
@@ -364,8 +376,7 @@ public final class PartitionWriter {
         PartitionTail tail = previous.tail().appendBatch(batch, puts);
         PartitionOrigins origins = previous.origins();
         if (previous.findOrigin().isEmpty()) {
-            origins = origins.addLatest(
-                    new PartitionOrigin(previous.segmentId(), previous.tail().endOffset(), clock.currentTimeMillis()));
+            origins = partition.addOrigin(previous);
             puts.add(origins.toPut());
         }
         var next = new Partition.State(
@@ -380,7 +391,10 @@ public final class PartitionWriter {
                         batch.computePayloadChecksum(),
                         pending.memory.getReservedBytes(),
                         puts)
-                .thenRun(() -> partition.installState(next));
+                .thenRun(() -> {
+                    partition.installState(next);
+                    current.expiry.recordAppend(tail.endOffset());
+                });
         current.state = next;
         current.refusalCount = 0;
         return current.lastAppend;

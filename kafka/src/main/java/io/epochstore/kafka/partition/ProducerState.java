@@ -30,6 +30,9 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
     private static final int COMPACT_FIELDS_PER_BATCH = 4;
     private static final int MAX_VARINT_BYTES = 10;
 
+    static final int MAX_ENCODED_BYTES =
+            Long.BYTES * (1 + (WINDOW_BATCH_COUNT + MAX_INHERITED_BATCH_COUNT) * FIELDS_PER_BATCH);
+
     /** The compact encoding states the first batch as its difference from this one. */
     private static final StoredBatch INITIAL_BATCH = new StoredBatch(0, 0, new AppendReceipt(0, 0));
 

@@ -19,7 +19,7 @@ final class StoredProducers {
     private static final int SCANNED_STATES_PER_MISS = 4;
 
     /** The heap size of the largest state in a page. */
-    private static final int SCANNED_STATE_BYTES = 640;
+    static final int SCANNED_STATE_BYTES = 640;
 
     private final Partition partition;
     private final long segmentId;

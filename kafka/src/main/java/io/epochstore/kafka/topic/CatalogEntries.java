@@ -117,6 +117,12 @@ final class CatalogEntries {
         return segments.updateAttributes(KafkaSegments.CATALOG_NAME, request, deadline);
     }
 
+    /** Returns false if the entry is not {@code expected}. */
+    boolean raiseLeaderEpoch(Topic expected, int minEpoch, Deadline deadline) {
+        return replaceEntry(
+                Optional.of(expected), expected.withLaterLeaderEpoch(minEpoch, clock.currentTimeMillis()), deadline);
+    }
+
     /** Returns empty before the first creation of a topic. Throws if the segment was deleted and can be recovered. */
     OptionalLong findSegmentId(Deadline deadline) {
         long segmentId = knownSegmentId;

@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The catalog's view of one partition. Its futures fail with a Kafka error unless an active topic lists the partition. Thread-safe. */
 public interface CatalogedPartition {
-    /** Succeeds if the partition was listed at an instant during the call. */
-    CompletableFuture<?> confirmListing();
+    /** Succeeds if the partition was listed at an instant during the call. The result is that of {@link Topic#mayHaveLostRecords}. */
+    CompletableFuture<Boolean> confirmListing();
 
     /** Creates the missing segment, unless a deleted one can be recovered. */
     CompletableFuture<?> createSegment();

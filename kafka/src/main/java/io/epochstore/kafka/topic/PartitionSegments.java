@@ -131,6 +131,14 @@ final class PartitionSegments {
             if (observations.isEmpty()) {
                 return true;
             }
+            if (change != Change.ADDED_PARTITIONS
+                    && !current.get().mayHaveLostRecords()
+                    && observations.stream()
+                            .anyMatch(observed -> observed.nameVersion().isPresent())) {
+                // The missing segment may have had records, whose offsets its successor reuses.
+                var _ = entries.raiseLeaderEpoch(current.get(), LeaderEpochs.INITIAL, deadline);
+                continue;
+            }
             // A repair may have lost the change that lengthened the limits.
             boolean keepsLongerLimits = change != Change.CHANGED_RETENTION
                     && observations.stream().anyMatch(observed -> observed.isShortenedBy(current.get()))

@@ -66,6 +66,11 @@ public record Topic(
         return changeCount < LeaderEpochs.MIN_LATER_EPOCH ? LeaderEpochs.INITIAL : changeCount;
     }
 
+    /** Returns false if each empty partition has always been empty. */
+    boolean mayHaveLostRecords() {
+        return getLeaderEpoch() != LeaderEpochs.INITIAL || configVersion >>> Integer.SIZE != 0;
+    }
+
     /** Returns this topic with a leader epoch that is above its current one and at least {@code minEpoch}. */
     Topic withLaterLeaderEpoch(int minEpoch, long nowMillis) {
         int epoch = Math.max(minEpoch, LeaderEpochs.computeNextEpoch(getLeaderEpoch(), nowMillis));

@@ -130,7 +130,11 @@ public final class TopicCache {
         long serial = topic.serial();
         return new CatalogedPartition() {
             @Override
-            public CompletableFuture<Topic> confirmListing() {
+            public CompletableFuture<Boolean> confirmListing() {
+                return readListingTopic().thenApply(Topic::mayHaveLostRecords);
+            }
+
+            private CompletableFuture<Topic> readListingTopic() {
                 return joinNextRead(name).thenApply(found -> {
                     Topic current = found.orElseThrow(() -> TopicCatalog.newUnknownTopic(name));
                     if (current.serial() != serial || index >= current.partitionCount()) {
@@ -142,7 +146,7 @@ public final class TopicCache {
 
             @Override
             public CompletableFuture<?> createSegment() {
-                return confirmListing()
+                return readListingTopic()
                         .thenCompose(current -> environment
                                 .scheduler()
                                 .forkAction(

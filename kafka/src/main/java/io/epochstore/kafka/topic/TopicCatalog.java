@@ -166,10 +166,7 @@ public final class TopicCatalog {
     void raiseLeaderEpoch(String name, int minEpoch, Deadline deadline) {
         Topic topic = requireTopic(name, deadline);
         if (topic.getLeaderEpoch() < minEpoch) {
-            var _ = entries.replaceEntry(
-                    Optional.of(topic),
-                    topic.withLaterLeaderEpoch(minEpoch, environment.clock().currentTimeMillis()),
-                    deadline);
+            var _ = entries.raiseLeaderEpoch(topic, minEpoch, deadline);
         }
     }
 

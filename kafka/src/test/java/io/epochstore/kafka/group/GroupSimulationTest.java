@@ -12,6 +12,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.kafka.group.SimulatedCoordinators.Node;
 import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionOrigin;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.protocol.v1.ForkDescription;
@@ -297,6 +298,57 @@ class GroupSimulationTest {
         assertThat(committed.getResumeOffset(TOPIC, end)).isEqualTo(expected);
     }
 
+    /** The restore has kept 50 records and no offset of the group. The partition has {@code endOffset} records at the commit. */
+    @ParameterizedTest
+    @CsvSource({
+        "100, -1, true, 50, 50",
+        "100, -1, true, 70, 50",
+        "100, 0, true, 150, 50",
+        "40, 0, true, 150, 40",
+        "100, 0, false, 150, 100",
+        "100, 16777216, true, 150, 100"
+    })
+    void positionAmongLostRecordsIsLoweredIfItIsCommittedAfterTheRestore(
+            long offset, int leaderEpoch, boolean hasExactEpoch, long endOffset, long expectedOffset) {
+        runScenario(1, (cluster, environment) -> {
+            var first = new PartitionOrigin(7, 0, 0);
+            var second = new PartitionOrigin(8, 50, 0);
+            PartitionEnds.End end = endOffset == 50 ? createEnd(8, 50, first) : createEnd(8, endOffset, second, first);
+            for (int count = 0; count < 2; count++) {
+                commitWithLineage(
+                        cluster.takeOver(), environment, new OffsetCommit(hasExactEpoch), offset, leaderEpoch, end);
+
+                assertThat(readFirstOffset(cluster.takeOver(), environment)
+                                .getResumeOffset(TOPIC, createEnd(8, 200, second, first)))
+                        .isEqualTo(expectedOffset);
+            }
+        });
+    }
+
+    @Test
+    void onlyOldOffsetsThatRetentionHasPassedExpire() {
+        runScenario(1, (cluster, environment) -> {
+            Node first = cluster.takeOver();
+            first.commitOffset("passed", 1, 89);
+            first.commitOffset(GROUP, 2, 89);
+            first.commitOffset(GROUP, 1, 90);
+            first.container().close();
+            environment.scheduler().sleep(Duration.ofDays(7));
+            Node node = cluster.takeOver();
+            node.commitOffset("recent", 1, 89);
+            var reader = new GroupMonitor.ClusterReader(
+                    () -> List.of(node.container()), (_, _) -> Optional.of(TOPIC), new FixedEnds(90, 100));
+            try (var monitor = new GroupMonitor(node.groups(), reader, new SimpleMeterRegistry())) {
+                monitor.start();
+                environment.scheduler().sleep(Duration.ofMinutes(15));
+            }
+
+            assertThat(node.listSegments()).hasSize(2);
+            assertThat(node.fetchOffsets(GROUP)).containsExactly(90L);
+            assertThat(node.fetchOffsets("recent")).containsExactly(89L);
+        });
+    }
+
     @Test
     void lagExcludesRemovedRecords() {
         runScenario(1, (cluster, environment) -> {
@@ -377,9 +429,19 @@ class GroupSimulationTest {
     }
 
     private static void commitWithLineage(Node node, Environment environment, long offset, PartitionEnds.End end) {
+        commitWithLineage(
+                node, environment, new OffsetCommit(/* hasExactEpochs= */ true), offset, LeaderEpochs.NONE, end);
+    }
+
+    private static void commitWithLineage(
+            Node node,
+            Environment environment,
+            OffsetCommit commit,
+            long offset,
+            int leaderEpoch,
+            PartitionEnds.End end) {
         environment.scheduler().sleep(Duration.ofSeconds(1));
-        var commit = new OffsetCommit();
-        environment.scheduler().await(node.startCommit(commit, GROUP, 1, offset));
+        environment.scheduler().await(node.startCommit(commit, GROUP, 1, offset, leaderEpoch));
         environment
                 .scheduler()
                 .await(node.groups()

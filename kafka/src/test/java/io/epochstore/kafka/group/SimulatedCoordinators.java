@@ -15,6 +15,7 @@ import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.witness.Witness;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.runtime.Environment;
@@ -56,10 +57,12 @@ final class SimulatedCoordinators {
     record Node(Container container, GroupRegistry groups, Scheduler scheduler) {
         /** Commits {@code offset} in the first {@code partitionCount} partitions, without being a member. */
         CompletableFuture<?> startCommit(String groupId, int partitionCount, long offset) {
-            return startCommit(new OffsetCommit(), groupId, partitionCount, offset);
+            return startCommit(
+                    new OffsetCommit(/* hasExactEpochs= */ true), groupId, partitionCount, offset, LeaderEpochs.NONE);
         }
 
-        CompletableFuture<?> startCommit(OffsetCommit commit, String groupId, int partitionCount, long offset) {
+        CompletableFuture<?> startCommit(
+                OffsetCommit commit, String groupId, int partitionCount, long offset, int leaderEpoch) {
             OffsetCommitRequestData request = new OffsetCommitRequestData()
                     .setGroupId(groupId)
                     .setTopics(List.of(new OffsetCommitRequestTopic()
@@ -68,6 +71,7 @@ final class SimulatedCoordinators {
                             .setPartitions(IntStream.range(0, partitionCount)
                                     .mapToObj(index -> new OffsetCommitRequestPartition()
                                             .setPartitionIndex(index)
+                                            .setCommittedLeaderEpoch(leaderEpoch)
                                             .setCommittedOffset(offset))
                                     .toList())));
             return groups.submitOperation(groupId, PRINCIPAL, group -> commit.storeOffsets(group, MEMBER, request));

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 /** A partition that the catalog always lists, and whose segment the test creates. */
 record ListedPartition() implements CatalogedPartition {
     @Override
-    public CompletableFuture<?> confirmListing() {
-        return CompletableFuture.allOf();
+    public CompletableFuture<Boolean> confirmListing() {
+        return CompletableFuture.completedFuture(false);
     }
 
     @Override

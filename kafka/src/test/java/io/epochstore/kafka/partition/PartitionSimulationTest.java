@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -114,6 +115,54 @@ class PartitionSimulationTest {
     }
 
     /** The page has the first state of producer 1, which stores another batch after the cache has dropped its table. */
+    /** Producer 0 sends a batch each hour, and the others only one. The container is closed during the week, which saves steps. */
+    @Test
+    void statesOfFormerProducersExpire() {
+        var simulation = new Simulation(1, 20_000_000);
+        simulation.run(environment -> {
+            var run = new Run(simulation, environment, 0, 0, 1 << 20, 1 << 20);
+            run.createSegment();
+            run.takeOverWithoutRefusals();
+            for (int producerId = 1; producerId <= 300; producerId++) {
+                run.scheduler.await(run.sendBatch(run.partitions.getLast(), producerId, 0));
+            }
+            for (int batchIndex = 0; batchIndex < 2; batchIndex++) {
+                run.scheduler.sleep(ProducerExpiry.CHECK_INTERVAL);
+                run.scheduler.await(run.sendToOwner(batchIndex));
+            }
+            run.scheduler.await(run.sendBatch(run.partitions.getLast(), 301, 0));
+            run.containers.forEach(Container::close);
+            run.scheduler.sleep(ProducerExpiry.RETENTION);
+            run.takeOverWithoutRefusals();
+            assertThat(run.scheduler
+                            .await(run.sendBatch(run.partitions.getLast(), 1, 0))
+                            .baseOffset())
+                    .as("offset of a retry that has waited for the new leader")
+                    .isZero();
+            run.scheduler.await(run.sendBatch(run.partitions.getLast(), 2, 1));
+
+            run.scheduler.sleep(ProducerExpiry.CHECK_INTERVAL);
+            AppendReceipt receipt = run.scheduler.await(run.sendToOwner(2));
+            run.scheduler.sleep(Duration.ofMinutes(1));
+
+            run.takeOverWithoutRefusals();
+            assertThat(run.scheduler
+                            .await(run.containers
+                                    .getLast()
+                                    .scanUnconfirmedAttributes(
+                                            Run.SEGMENT_NAME,
+                                            AttributeRange.upTo(PartitionTail.PRODUCER_NAMESPACE, Long.MAX_VALUE),
+                                            256))
+                            .attributes())
+                    .extracting(state -> state.key().index())
+                    .containsExactly(301L, 2L, 0L);
+            assertThat(run.scheduler.await(run.sendToOwner(2))).isEqualTo(receipt);
+            assertThatThrownBy(() -> run.scheduler.await(run.sendBatch(run.partitions.getLast(), 3, 1)))
+                    .as("the retriable answer to a producer that continues")
+                    .isInstanceOf(UnprovedSequenceException.class);
+        });
+    }
+
     @Test
     void scanThatOutlastsItsTableIsDiscarded() {
         var simulation = new Simulation(1);

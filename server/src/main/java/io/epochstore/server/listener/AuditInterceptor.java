@@ -9,7 +9,6 @@ import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -50,9 +49,7 @@ public final class AuditInterceptor implements ServerInterceptor {
         AuditedCall(ServerCall<Q, R> call, boolean omitsUserData) {
             super(call);
             this.omitsUserData = omitsUserData;
-            CallAccess access = AccessInterceptor.getCallAccess();
-            log = new AuditLog(
-                    access.principal(), call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), access.forwarded());
+            log = AccessInterceptor.getCallAccess().openAuditLog();
         }
 
         void recordRequest(Message request) {

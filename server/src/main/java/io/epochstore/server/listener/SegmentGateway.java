@@ -86,6 +86,6 @@ public final class SegmentGateway {
                     .withDescription(memory.describeRefusal())
                     .asException();
         }
-        return new CallAccess(principal, scope, delegation.isPresent());
+        return new CallAccess(principal, scope, delegation.isPresent(), call.remoteAddress());
     }
 }

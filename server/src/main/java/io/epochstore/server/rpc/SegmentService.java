@@ -261,7 +261,8 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         respondWithSegment(
                 call,
                 getContainerOfSegment(segmentId),
-                container -> container.updateAttributes(segmentId, AttributeMessages.decodeUpdate(changes)),
+                container -> AuditedAttributeUpdates.applyUpdate(
+                        container, call.access(), segmentId, AttributeMessages.decodeUpdate(changes)),
                 responses);
     }
 
