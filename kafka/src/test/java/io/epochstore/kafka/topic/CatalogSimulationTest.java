@@ -8,6 +8,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.kafka.topic.SimulatedSegmentAccess.Transport;
 import io.epochstore.kafka.topic.SimulatedTopics.SegmentCopy;
@@ -18,9 +19,11 @@ import io.epochstore.simulator.SeedRunner;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -70,18 +73,36 @@ class CatalogSimulationTest {
         final Topic topic;
         final int index;
 
-        /** Whether the topic has reported a limit since the record was sent. */
-        boolean mayExpire;
+        final long sendMillis;
+
+        // The limits that the topic has reported since the record was sent.
+        boolean hadSizeLimit;
+        long minAgeLimitMillis = Long.MAX_VALUE;
 
         long offset;
 
         /** The position of its acknowledgement among all events. */
         long acknowledgementTick = Long.MAX_VALUE;
 
-        SentRecord(long id, Topic topic, int index) {
+        SentRecord(long id, Topic topic, int index, long sendMillis) {
+            this.sendMillis = sendMillis;
             this.id = id;
             this.topic = topic;
             this.index = index;
+            recordLimits(topic);
+        }
+
+        void recordLimits(Topic entry) {
+            RetentionPolicy policy = entry.config().toPolicy();
+            hadSizeLimit |= policy.maxSizeBytes() > 0;
+            if (policy.maxAgeMillis() > 0) {
+                minAgeLimitMillis = Math.min(minAgeLimitMillis, policy.maxAgeMillis());
+            }
+        }
+
+        /** The limit on the size has room for one record. */
+        boolean mayHaveExpired(long nowMillis, boolean hasSuccessor) {
+            return (hadSizeLimit && hasSuccessor) || nowMillis - sendMillis >= minAgeLimitMillis;
         }
     }
 
@@ -99,6 +120,7 @@ class CatalogSimulationTest {
         private final RandomChoices choices;
         private final List<SentRecord> records = new ArrayList<>();
         private final List<Backup> backups = new ArrayList<>();
+        private final Set<String> importedNames = new HashSet<>();
         private SimulatedTopics cluster;
         private boolean running;
         private long tick;
@@ -141,7 +163,7 @@ class CatalogSimulationTest {
             running = true;
             cluster.entryListener = entry -> records.stream()
                     .filter(record -> record.topic.serial() == entry.serial())
-                    .forEach(record -> record.mayExpire |= entry.config().hasLimits());
+                    .forEach(record -> record.recordLimits(entry));
             List<CompletableFuture<?>> tasks = new ArrayList<>();
             for (int index = 0; index < NODE_COUNT; index++) {
                 SimulatedTopics.Node node = cluster.addNode(this);
@@ -180,14 +202,17 @@ class CatalogSimulationTest {
 
         private void administerTopic(SimulatedTopics.Node node) {
             String name = choices.drawElement(NAMES);
-            TopicConfig config =
-                    TopicConfig.DEFAULT.withSetting("retention.bytes", choices.drawOneIn(3) ? "100" : "-1");
+            TopicConfig config = TopicConfig.DEFAULT
+                    .withSetting("retention.bytes", choices.drawOneIn(3) ? "100" : "-1")
+                    .withSetting("retention.ms", choices.drawOneIn(4) ? "60000" : "-1");
             Optional<Topic> topic = node.catalog.findTopic(name, NO_DEADLINE);
             int choice = choices.random().nextInt(6);
             if (topic.isEmpty()) {
                 if (choice < 2) {
                     node.catalog.createTopic(name, 1 + choice, config, NO_DEADLINE);
                     events.add(Event.CREATION);
+                } else if (choice == 2) {
+                    node.catalog.deleteTopic(name, NO_DEADLINE, () -> {});
                 }
             } else if (choice == 0) {
                 node.catalog.addPartitions(topic.get(), topic.get().partitionCount() + 1, NO_DEADLINE, () -> {});
@@ -203,8 +228,11 @@ class CatalogSimulationTest {
 
         private void produceRecord(SimulatedTopics.Node node) {
             drawEntry(choices.drawOneIn(3) ? List.of(Topic.State.values()) : List.of(Topic.State.ACTIVE), topic -> {
-                var record = new SentRecord(tick++, topic, choices.random().nextInt(topic.partitionCount()));
-                record.mayExpire = topic.config().hasLimits();
+                var record = new SentRecord(
+                        tick++,
+                        topic,
+                        choices.random().nextInt(topic.partitionCount()),
+                        environment.clock().currentTimeMillis());
                 records.add(record);
                 record.offset = node.getPartition(topic, record.index).produceRecord(record.id, new byte[20]);
                 record.acknowledgementTick = tick++;
@@ -231,6 +259,7 @@ class CatalogSimulationTest {
                             backup.map(source -> source.segments().get(name));
                     restored.or(() -> cluster.copyRecoverable(name))
                             .ifPresent(copy -> cluster.importSegment(copy, () -> {
+                                importedNames.add(name);
                                 if (restored.isPresent()) {
                                     events.add(Event.SEGMENT_RESTORE);
                                     records.removeIf(record -> record.topic
@@ -278,6 +307,7 @@ class CatalogSimulationTest {
             cluster.listContainers().forEach(container -> container.close());
             cluster = new SimulatedTopics(simulation, environment, 1, this);
             cluster.setRetentionPaused(true);
+            importedNames.addAll(backup.segments().keySet());
             backup.segments().values().forEach(copy -> cluster.importSegment(copy, () -> {}));
             new CatalogEntries(cluster.addNode(RELIABLE).segments, environment.clock())
                     .scanEntries(NO_DEADLINE)
@@ -308,6 +338,9 @@ class CatalogSimulationTest {
             CompletableFuture<Map<Long, Long>> consumed = scheduler.fork(
                     "consumer", () -> consumer.getPartition(topic, index).consumeRecords());
             scheduler.awaitCompletion(consumed);
+            CompletableFuture<Long> endOffset = scheduler.fork(
+                    "consumer", () -> consumer.getPartition(topic, index).findEndOffset());
+            scheduler.awaitCompletion(endOffset);
             if (consumer.catalog
                             .findTopic(topic.name(), NO_DEADLINE)
                             .filter(topic::isContinuedBy)
@@ -321,7 +354,9 @@ class CatalogSimulationTest {
                 if (record.topic.serial() == topic.serial()
                         && record.index == index
                         && record.acknowledgementTick < startTick) {
-                    if (record.mayExpire && !consumed.resultNow().containsKey(record.offset)) {
+                    if (record.mayHaveExpired(
+                                    environment.clock().currentTimeMillis(), record.offset + 1 < endOffset.resultNow())
+                            && !consumed.resultNow().containsKey(record.offset)) {
                         events.add(Event.EXPIRED_RECORD);
                     } else {
                         assertThat(consumed.resultNow())
@@ -333,7 +368,7 @@ class CatalogSimulationTest {
             }
         }
 
-        /** Without further requests, every deletion ends, and every partition exists with its topic's limits. */
+        /** Without further requests, every deletion ends, every partition exists with its topic's limits, and no change has left another segment. */
         private void checkSegments() {
             Map<String, SegmentInfo> segments =
                     cluster.listPartitions().stream().collect(Collectors.toMap(SegmentInfo::name, segment -> segment));
@@ -345,8 +380,12 @@ class CatalogSimulationTest {
                                     .retention())
                             .as("partition %d of %s", index, topic)
                             .isEqualTo(topic.config().toPolicy());
+                    segments.remove(topic.getSegmentName(index));
                 }
             }
+            assertThat(segments.keySet())
+                    .as("segments that no active topic lists")
+                    .isSubsetOf(importedNames);
         }
 
         private void drawEntry(List<Topic.State> states, Consumer<Topic> action) {
