@@ -1,14 +1,17 @@
-# A resend can be stored twice after `repair resolve --reopen`
+# A resend can be stored twice after `repair resolve --reopen` (fixed in part)
 
 - **Found by** a model that listed the documented limits.
-- **Symptom.** A writer that is opened on the segment's new id gets a last sequence below what is stored, and appends the rest again.
+- **Symptom.** A writer that was opened on the segment's new id got a last sequence below what is stored, and appended the rest again.
 - **Cause.** The lost table chunk had the writer's row, and the pack that has its bytes survives. No other object has the sequence once the log is collected.
-- **Open.** The sequence cannot be recovered, so a fix must refuse the writer. These were designed, and none was built:
+- **Fix.** A repair marks a writer as unproved if a lost object may have had a later sequence, and a chunk has bytes after its last known append that no surviving row accounts for.
+  `OpenWriter` and new appends then fail with `DATA_CORRUPTED`. Writers of a segment to which the lost checkpoint appended nothing resume as before. Kafka's writer is exempt, since it resumes from the content.
+- **Open.** A writer of which no row and no log operation survives looks like a new one, and starts at 0. A copy of the segment does not inherit the mark.
 
 | Option | Obstacle |
 |---|---|
-| Refuse the writers whose rows may be outdated | Most have lost nothing. A writer whose only row is lost looks like a new one, so it still starts at 0 |
 | Refuse every writer id that its client does not declare as new | Released clients could never write the segment again |
-| Store the writers' sequences in each pack | Complete. It needs a new format, and adds about 25 bytes for each active writer to every checkpoint. Compaction would have to keep them |
+| Store the writers' sequences in each chunk's footer | Designed against the code, and not built. A chunk's size is computed from its rows, by the accounting of garbage and of dead bytes in packs, by backups and by the benchmark's verifier. Merges of packs would have to read the writers of each segment. It also adds 25 bytes to each extent of a slow segment, whose write amplification already misses its target |
+| Store each table chunk twice | Complete for one lost object. Every collector, audit, pin, backup and erasure would have to know the second key |
 
-- **Test.** `LostMetadataRepairTest.writerThatResumesAfterAReopeningStoresNoAppendTwice` is expected to fail.
+- **Tests.** `LostMetadataRepairTest.writerThatResumesAfterAReopeningStoresNoAppendTwice` and `writerResumesAfterAReopeningIfTheLostCheckpointHadNoAppendToItsSegment`.
+  `writerWhoseOnlyRowIsLostStoresNoAppendTwiceAfterAReopening` is an expected failure.

@@ -71,7 +71,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterRestore {
     /** The pin of a promoted cluster on all inherited keys, which the backups of its repository still reference. */
-    public static final long PROMOTION_PIN_ID = 1;
+    public static final long PROMOTION_PIN_ID = PinRow.PROMOTION_ID;
 
     static final String AUTHOR = "restore";
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -91,9 +92,8 @@ final class Ancestry {
                         inheritances.stream().map(Inheritance::history),
                         ancestorLinks.stream().map(AncestorLink::history))
                 .toList();
-        firstUnambiguousEpoch = isImport || inheritances.stream().anyMatch(Inheritance::isImport)
-                ? findFirstEpochWithHistories(context)
-                : findLastSkippedEpoch() + 1;
+        firstUnambiguousEpoch =
+                isImport || hasImport() ? findFirstEpochWithHistories(context) : findLastSkippedEpoch() + 1;
     }
 
     /** Returns the intact epoch records by epoch, in ascending order. Blocks. */
@@ -125,6 +125,19 @@ final class Ancestry {
         return inheritances.isEmpty()
                 ? Long.MAX_VALUE
                 : inheritances.getFirst().history().firstSerial();
+    }
+
+    /** Returns an epoch above all inherited ones, if the container began in this store with a restore or a promotion. */
+    OptionalLong findRestoredEpoch() {
+        long epoch = records.keySet().stream()
+                .filter(candidate -> !isTerminal(candidate))
+                .reduce(firstEpoch, Math::min);
+        return Format.isSameHistory(Format.FIRST_EPOCH, epoch) ? OptionalLong.empty() : OptionalLong.of(epoch);
+    }
+
+    /** Returns whether the current history or an ancestor began with the import of another tool's copy. */
+    boolean hasImport() {
+        return inheritances.stream().anyMatch(Inheritance::isImport);
     }
 
     /** Returns the record of {@code epoch}, unless it is damaged or terminal. */

@@ -162,6 +162,7 @@ final class Rebuild {
                     lastWrittenEpoch,
                     survey.journal().getVersion().offset()));
         }
+        RepairPins.replaceLostPins(context, survey.ancestry(), rows, output);
         if (decider.isReleased()) {
             RepairPins.releasePins(context, output);
         } else {

@@ -31,6 +31,27 @@ final class RepairPins {
                 earlier.map(PinRow::createTimeMillis).orElseGet(context::getTimeMillis)));
     }
 
+    /** Creates the pins of a promotion and of an unproved import again if their rows may be lost. Only the operator knows whether they existed. */
+    static void replaceLostPins(RepairContext context, Ancestry ancestry, SurvivingRows surviving, MetadataBatch rows) {
+        if (surviving.mayLackInitialPin(PinRow.PROMOTION_ID)) {
+            ancestry.findRestoredEpoch()
+                    .ifPresent(epoch -> rows.putPin(PinRow.of(
+                            PinRow.PROMOTION_ID,
+                            PinRow.Holder.RESTORE,
+                            new PinSelector.EarlierEpochs(epoch),
+                            "a repair may have lost this pin, which keeps the backups of a promoted repository",
+                            context.getTimeMillis())));
+        }
+        if (ancestry.hasImport() && surviving.mayLackInitialPin(PinRow.UNPROVED_COPY_ID)) {
+            rows.putPin(PinRow.of(
+                    PinRow.UNPROVED_COPY_ID,
+                    PinRow.Holder.RESTORE,
+                    new PinSelector.ListedKeys(),
+                    "a repair may have lost this pin, which states that the imported copy may lack acknowledged appends",
+                    context.getTimeMillis()));
+        }
+    }
+
     /** Ends the repair's pin and the quarantine. No mark names their objects, so this also requests an audit. */
     static void releasePins(RepairContext context, MetadataBatch rows) {
         findRepairPin(rows).ifPresent(pin -> rows.releasePin(pin.pinId()));

@@ -53,6 +53,7 @@ final class SegmentCover {
     private final Output output;
     private final ChunkKey defaultLossCause;
     private final long timeMillis;
+    private final long copiedLength;
 
     /** The sources that end above {@code offset}, by start offset. */
     private List<ByteSource> sources = List.of();
@@ -60,13 +61,20 @@ final class SegmentCover {
     /** Derived from {@code sources} when an extent needs it. */
     private @Nullable NavigableMap<Long, Long> timesByEndOffset;
 
+    /** The offsets at which a row or a log header shows the end of an append. Derived with {@code timesByEndOffset}. */
+    private Set<Long> appendEnds = Set.of();
+
+    /** The ends of the sources that have neither. Derived with {@code timesByEndOffset}. */
+    private Set<Long> undescribedEnds = Set.of();
+
     private final List<ByteSource> pendingCopy = new ArrayList<>();
     private OptionalLong nextRowTimeMillis = OptionalLong.empty();
     private long offset;
     private long lastTimeMillis;
 
-    /** Creates a cover that attributes to {@code defaultLossCause} each loss that no source explains. */
-    SegmentCover(SegmentDraft segment, Output output, ChunkKey defaultLossCause, long timeMillis) {
+    /** Creates a cover that attributes to {@code defaultLossCause} each loss that no source explains. See {@link SurvivingRows#findCopiedLength}. */
+    SegmentCover(SegmentDraft segment, Output output, ChunkKey defaultLossCause, long timeMillis, long copiedLength) {
+        this.copiedLength = copiedLength;
         this.segment = segment;
         this.output = output;
         this.defaultLossCause = segment.findLossCause().orElse(defaultLossCause);
@@ -216,8 +224,21 @@ final class SegmentCover {
                     .flatMap(index -> index.samples().stream())
                     .collect(Collectors.toMap(
                             TimeIndex.Sample::endOffset, TimeIndex.Sample::timeMillis, Math::min, TreeMap::new));
+            // The appends in the log of an import are not those of its original.
+            appendEnds = sources.stream()
+                    .filter(source ->
+                            source.startOffset() >= copiedLength || !(source.range() instanceof StoredRange.Logged))
+                    .flatMap(source -> source.timeIndex().stream())
+                    .flatMap(index -> index.listAppendEnds().stream())
+                    .map(TimeIndex.Sample::endOffset)
+                    .collect(Collectors.toSet());
+            undescribedEnds = sources.stream()
+                    .filter(source -> source.timeIndex().isEmpty())
+                    .map(source -> source.range().getEndOffset())
+                    .collect(Collectors.toSet());
         }
         SortedMap<Long, Long> times = new TreeMap<>(timesByEndOffset.subMap(startOffset + 1, endOffset));
+        times.keySet().retainAll(appendEnds);
         Map.Entry<Long, Long> next = timesByEndOffset.ceilingEntry(endOffset);
         times.put(
                 endOffset,
@@ -230,6 +251,13 @@ final class SegmentCover {
             minTimeMillis = Math.max(minTimeMillis, time.getValue());
             samples.add(new TimeIndex.Sample(time.getKey(), minTimeMillis));
         }
-        return new TimeIndex(samples);
+        return new TimeIndex(samples, !isAppendEnd(endOffset));
+    }
+
+    /** A lost range can end at any checksum block. A chunk ends with an append, unless an import has split that. */
+    private boolean isAppendEnd(long endOffset) {
+        return appendEnds.contains(endOffset)
+                || (endOffset >= copiedLength
+                        && (endOffset == segment.getLength() || undescribedEnds.contains(endOffset)));
     }
 }

@@ -52,6 +52,12 @@ final class SegmentDraft {
     /** The time of the last repaired extent, which may be an estimate. */
     private long lastExtentTimeMillis;
 
+    /** The surviving rows of the writers cover all appends below this offset. */
+    private long attributedLength;
+
+    /** The end of the last readable bytes that are not in the live log, whose header would name their writer. */
+    private long checkpointedEndOffset;
+
     SegmentDraft(long segmentId) {
         row = new SegmentRow(segmentId, "", 0, SegmentRow.State.OPEN, 0, 0, RetentionPolicy.KEEP_ALL, 0, 0);
     }
@@ -190,6 +196,19 @@ final class SegmentDraft {
             row = row.toBuilder().setLength(minLength).build();
             addLostWriters();
         }
+    }
+
+    void setAttributedLength(long length) {
+        attributedLength = length;
+    }
+
+    void raiseCheckpointedEndOffset(long endOffset) {
+        checkpointedEndOffset = Math.max(checkpointedEndOffset, endOffset);
+    }
+
+    /** Returns the end of the last readable bytes that the surviving rows of the writers may not cover, or 0. */
+    long getUnattributedEndOffset() {
+        return checkpointedEndOffset > attributedLength ? checkpointedEndOffset : 0;
     }
 
     void raiseLastCommitTime(long extentTimeMillis) {

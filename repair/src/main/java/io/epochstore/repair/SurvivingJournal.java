@@ -23,7 +23,8 @@ import java.util.stream.LongStream;
  * Seals the journals of the last epochs, and finds the latest version that the surviving records prove. Immutable.
  *
  * <p>Each record repeats the edits of its predecessor, and slot 1 repeats the epoch record's chunks, so the loss of one object
- * changes nothing. After a greater loss the result is an older version, and no later edit is guessed.
+ * changes nothing. From format 11, the last record alone lists the live chunks. After a greater loss the result is an older version, and
+ * no later edit is guessed.
  */
 final class SurvivingJournal {
     private final RepairContext context;
@@ -86,6 +87,7 @@ final class SurvivingJournal {
                 .or(() -> epochRecord.map(EpochRecord::snapshot))
                 .or(() -> restoreFirstVersion(epoch, slots))
                 .map(snapshot -> replayDeltas(snapshot, slots));
+        proved = skipLostRecords(epoch, proved, slots, endOffset);
         if (proved.isEmpty()) {
             // A claimant writes nothing before journal slot 1, so an epoch without a trace has changed nothing.
             if (endOffset > JournalState.FIRST_SLOT || inventory.hasOwnerChunk(epoch)) {
@@ -97,6 +99,21 @@ final class SurvivingJournal {
             lossCause = lossCause.or(() -> Optional.of(lostKey));
         }
         return proved;
+    }
+
+    /** Continues {@code replayed} with the live chunks that the last surviving delta repeats, if that follows it. */
+    private Optional<JournalState> skipLostRecords(
+            long epoch, Optional<JournalState> replayed, SurvivingSlots<JournalRecord> slots, long endOffset) {
+        long replayedOffset = replayed.map(JournalState::offset).orElse(0L);
+        for (long offset : slots.getStoredOffsets().headSet(endOffset, false).descendingSet()) {
+            Optional<JournalEdit.RepeatLiveChunks> live =
+                    findDelta(slots, offset).flatMap(JournalRecord.Delta::findLiveChunks);
+            if (offset > replayedOffset && live.isPresent()) {
+                return Optional.of(
+                        live.get().restoreVersion(replayed.orElseGet(() -> createEmptyVersion(epoch)), offset));
+            }
+        }
+        return replayed;
     }
 
     /** Nothing depends on the last record, since an owner acts on its marks only after the next one has committed. */

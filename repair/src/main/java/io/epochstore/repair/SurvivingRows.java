@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.PackKey;
@@ -18,6 +19,7 @@ import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.format.metadata.PinnedKeyRow;
+import io.epochstore.core.format.metadata.PrefixWatches;
 import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Table;
@@ -57,7 +59,11 @@ final class SurvivingRows {
             .map(counter -> (long) counter.getCode())
             .collect(toImmutableSet());
 
+    /** The attributes with which a copy records its sources. Each value starts with the offset below which it has their bytes. */
+    private static final AttributeRange ORIGIN_RANGE = new AttributeRange(-4, Long.MIN_VALUE, Long.MAX_VALUE);
+
     private final SurvivingTables tables;
+    private final int containerId;
     private final RowCodec codec;
     private final MetadataBatch output;
     private final SegmentDrafts segments;
@@ -71,6 +77,7 @@ final class SurvivingRows {
     private final Map<PackKey, PackRow> packs = new HashMap<>();
     private final List<SourcePages.SurvivingExtent> inlineExtents = new ArrayList<>();
     private final Set<ChunkKey> markedKeys = new HashSet<>();
+    private final Set<Long> provedPinIds = new HashSet<>();
     private boolean tailLost;
     private long nextSerial = 1;
     private long rulesVersion;
@@ -87,7 +94,8 @@ final class SurvivingRows {
         this.segments = segments;
         this.lostAndFound = lostAndFound;
         this.output = output;
-        codec = new RowCodec(context.getContainerId());
+        containerId = context.getContainerId();
+        codec = new RowCodec(containerId);
         tables.iterateEntries(table -> table != Table.EXTENTS).forEachRemaining(this::addEntry);
         nameEntries.forEach(this::addName);
         dropSegmentsWithFreedNames();
@@ -170,6 +178,23 @@ final class SurvivingRows {
                 && !segments.hasLostOperations();
     }
 
+    /** Returns the offset below which an import may have split the appends of the original of {@code segment}. Blocks. */
+    long findCopiedLength(SegmentDraft segment) {
+        return segment.toRow().isImportOpen()
+                ? Long.MAX_VALUE
+                : output.getAttributes()
+                        .scanDescending(segment.getId(), ORIGIN_RANGE)
+                        .filter(origin -> origin.value().getSizeBytes() >= Long.BYTES)
+                        .mapToLong(origin -> origin.value().getLong(0))
+                        .max()
+                        .orElse(0);
+    }
+
+    /** Returns whether a lost table chunk may have had the pin {@code pinId}, with which a history began. */
+    boolean mayLackInitialPin(long pinId) {
+        return !provedPinIds.contains(pinId) && tables.mayLackInitialRow(Table.PINS.encodeKey(pinId));
+    }
+
     /** Returns any surviving page of the pack {@code key}. */
     Optional<PackRow> findPack(PackKey key) {
         return Optional.ofNullable(packs.get(key));
@@ -208,12 +233,11 @@ final class SurvivingRows {
         long fencingGeneration =
                 Longs.max(nextSerial, writers.getMaxGeneration() + 1, maxSegmentId / Format.MAX_CONTAINERS + 1)
                         + (areSerialsProved ? 0 : Math.multiplyExact(lostEpochCount, MAX_SERIALS_PER_EPOCH));
-        writers.writeRows(
-                output,
-                segmentId -> segments.findSegment(segmentId)
-                        .filter(SegmentDraft::isLive)
-                        .isPresent(),
-                fencingGeneration);
+        writers.writeRows(output, segments, fencingGeneration);
+        if (tables.findLossCause(PrefixWatches.encodeRootKey()).isPresent()) {
+            // No segment has the serial of a generation.
+            output.getPrefixWatches().raiseRoot(fencingGeneration * Format.MAX_CONTAINERS + containerId);
+        }
         output.putCounter(Counter.NEXT_SERIAL, fencingGeneration + 1);
         output.putCounter(Counter.LAST_COMMIT_TIME, lastCommitTimeMillis);
     }
@@ -234,7 +258,12 @@ final class SurvivingRows {
             case SEGMENTS -> addSegment(entry);
             case SEGMENT_PROGRESS -> addProgress(entry);
             case RULES -> addRule(entry);
-            case WRITERS -> entry.streamValues().map(codec::decodeWriter).forEach(writers::mergeRow);
+            case PINS -> addPin(entry);
+            case PREFIX_WATCHES -> addPrefixWatch(entry);
+            case WRITERS ->
+                entry.streamValues()
+                        .map(codec::decodeWriter)
+                        .forEach(row -> writers.mergeRow(row, entry.lossCause().isPresent()));
             case PACKS -> addPackPage(entry);
             case LOST_AND_FOUND ->
                 entry.findLikelyValue().map(codec::decodeLostAndFound).ifPresent(lostAndFound::addStoredRow);
@@ -259,6 +288,20 @@ final class SurvivingRows {
             // Each segment row writes its entry.
             case GRACE_PERIODS -> {}
             default -> copyRow(entry);
+        }
+    }
+
+    private void addPin(SurvivingTables.Entry entry) {
+        copyRow(entry);
+        if (entry.lossCause().isEmpty()) {
+            provedPinIds.add(Table.decodeField(entry.getKey(), 0));
+        }
+    }
+
+    /** A row that may be outdated is dropped, so that the row of the empty prefix answers for it. */
+    private void addPrefixWatch(SurvivingTables.Entry entry) {
+        if (entry.lossCause().isEmpty() && !entry.hasTombstone()) {
+            entry.streamValues().forEach(output.getPrefixWatches()::mergeRow);
         }
     }
 
@@ -309,6 +352,15 @@ final class SurvivingRows {
         long segmentId = Table.decodeField(entry.getKey(), 0);
         SegmentDraft segment = segments.addSegment(
                 segmentId, entry.streamValues().map(codec::decodeSegment).toList(), entry.lossCause());
+        // The writers' rows are at least as recent as the listed row, unless a chunk that is no newer than it is lost.
+        if (tables.findLossCause(Table.WRITERS.encodeKey(segmentId)).isEmpty()
+                || (entry.lossCause().isPresent() && tables.countDamagedChunks() == 1)) {
+            entry.versions().stream()
+                    .filter(version -> version.status() == SurvivingTables.Status.LISTED
+                            && !version.row().isTombstone())
+                    .forEach(version -> segment.setAttributedLength(
+                            codec.decodeSegment(version.row()).length()));
+        }
         // An obsolete row proves a deletion, but not the end of its grace period.
         segment.setRecorded(mayBeLive(entry) || segment.isDeleted());
         if (entry.hasTombstone()

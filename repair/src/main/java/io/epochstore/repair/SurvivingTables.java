@@ -126,6 +126,7 @@ final class SurvivingTables {
 
     private final RepairContext context;
     private final boolean outdated;
+    private final long firstEpoch;
     private final long firstSerial;
     private final boolean isRootHistory;
     private final PinnedVersion provedVersion;
@@ -144,6 +145,7 @@ final class SurvivingTables {
     SurvivingTables(RepairContext context, Survey survey, Stream<TableKey> storedKeys, boolean outdated) {
         this.context = context;
         this.outdated = outdated;
+        firstEpoch = survey.ancestry().getFirstEpoch();
         firstSerial = survey.ancestry().getMaxFirstSerial();
         isRootHistory =
                 Format.isSameHistory(Format.FIRST_EPOCH, survey.ancestry().getLatestEpoch());
@@ -244,6 +246,20 @@ final class SurvivingTables {
                 .filter(lost -> lost.keys().overlapsPrefix(prefix))
                 .findFirst()
                 .map(LostRange::cause);
+    }
+
+    /** Returns whether a lost chunk may have had a row with {@code key} that the history inherited or began with. An owner's level 0 has none. */
+    boolean mayLackInitialRow(byte[] key) {
+        return lostRanges.stream()
+                .anyMatch(lost -> lost.keys().contains(key)
+                        && (lost.age() > 0
+                                || !(lost.cause() instanceof TableKey)
+                                || lost.cause().epoch() <= firstEpoch));
+    }
+
+    /** Returns how many listed chunks have lost rows. */
+    long countDamagedChunks() {
+        return lostRanges.stream().map(LostRange::cause).distinct().count();
     }
 
     /** Reads the chunks that may have rows of the {@code selected} tables again, and merges those rows. */

@@ -3,12 +3,13 @@ package io.epochstore.repair;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.state.segment.WriterRowBuilder;
+import java.math.BigInteger;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the writer rows from surviving rows and log operations, which may overlap or have gaps. Not thread-safe. */
@@ -29,13 +30,17 @@ final class WriterDrafts {
         /** Whether a lost log chunk may have started a later generation. */
         boolean mayBeFenced;
 
+        /** Whether a lost table chunk may have held a later row, and no operation has confirmed the sequence since. */
+        boolean mayLackRow;
+
         boolean precedes(long otherGeneration, long otherSequence) {
             return generation < otherGeneration || (generation == otherGeneration && lastSequence < otherSequence);
         }
     }
 
-    void mergeRow(WriterRow row) {
+    void mergeRow(WriterRow row, boolean mayBeSuperseded) {
         Draft writer = writers.computeIfAbsent(row.getKey(), _ -> new Draft());
+        writer.mayLackRow = mayBeSuperseded;
         if (writer.precedes(row.generation(), row.lastSequence())) {
             writer.storedRow = Optional.of(row);
             writer.generation = row.generation();
@@ -63,19 +68,23 @@ final class WriterDrafts {
             case LogOperation.ImportWriter imported ->
                 advanceWriter(
                         imported, imported.generation(), imported.progress().lastSequence(), commitTimeMillis);
+            case LogOperation.SetMismatch mismatch ->
+                advanceWriter(mismatch, mismatch.generation(), mismatch.lastSequence(), commitTimeMillis);
             case LogOperation.AppendData append ->
                 advanceWriter(append, append.generation(), append.sequence(), commitTimeMillis);
         }
     }
 
     /**
-     * Writes the rows of the segments for which {@code isLive} holds.
+     * Writes the rows of the live {@code segments}.
      *
      * @param fencingGeneration an unused generation, for each writer that a lost operation may have fenced
      */
-    void writeRows(MetadataBatch output, LongPredicate isLive, long fencingGeneration) {
+    void writeRows(MetadataBatch output, SegmentDrafts segments, long fencingGeneration) {
         writers.forEach((key, writer) -> {
-            if (isLive.test(key.segmentId())) {
+            Optional<SegmentDraft> segment =
+                    segments.findSegment(key.segmentId()).filter(SegmentDraft::isLive);
+            if (segment.isPresent()) {
                 WriterRow row = writer.builder == null
                         ? writer.storedRow.orElseThrow()
                         : writer.builder.build(key, writer.storedRow);
@@ -89,15 +98,28 @@ final class WriterDrafts {
                         row.lastAppendEndOffset(),
                         row.recentOffsets(),
                         row.recentFingerprints(),
-                        row.digest()));
+                        row.digest(),
+                        writer.mayBeFenced ? BigInteger.ZERO : row.mismatchBits(),
+                        row.isSequenceUnproved() || mayLackAppends(writer, row, segment.get())));
             }
         });
+    }
+
+    /** A chunk has no sequences, so its bytes after the writer's last known append may be the writer's. */
+    private static boolean mayLackAppends(Draft writer, WriterRow row, SegmentDraft segment) {
+        boolean mayBeOutdated = segment.getStoredSuspension() == Suspension.APPENDS
+                || (segment.getSuspension() == Suspension.APPENDS && (writer.mayLackRow || writer.mayBeFenced));
+        return mayBeOutdated && segment.getUnattributedEndOffset() > row.lastAppendEndOffset();
     }
 
     private void advanceWriter(
             LogOperation.WriterOperation operation, long generation, long sequence, long commitTimeMillis) {
         Draft writer = writers.computeIfAbsent(operation.getWriterKey(), _ -> new Draft());
-        if (!writer.precedes(generation, sequence)) {
+        // A mismatch advances neither number.
+        boolean isCurrentMismatch = operation instanceof LogOperation.SetMismatch
+                && generation == writer.generation
+                && sequence == writer.lastSequence;
+        if (!writer.precedes(generation, sequence) && !isCurrentMismatch) {
             return;
         }
         long previousSequence = operation instanceof LogOperation.AppendData ? sequence - 1 : sequence;
@@ -116,5 +138,6 @@ final class WriterDrafts {
         writer.generation = generation;
         writer.lastSequence = sequence;
         writer.mayBeFenced = false;
+        writer.mayLackRow = false;
     }
 }

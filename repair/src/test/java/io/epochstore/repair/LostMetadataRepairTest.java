@@ -3,8 +3,10 @@ package io.epochstore.repair;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
@@ -228,34 +230,91 @@ class LostMetadataRepairTest {
     void writerThatResumesAfterAReopeningStoresNoAppendTwice() {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.appendText("aaa");
-            cluster.await(fixture.owner.container().collectNow());
-            cluster.sleepMillis(2000);
-            List<TableChunkDescriptor> earlierTables =
-                    cluster.recoverVersion().journal().tables();
-            fixture.appendText("bbb");
-            cluster.await(fixture.owner.container().collectNow());
-            fixture.owner.process().kill();
-            cluster.recoverVersion().journal().tables().stream()
-                    .filter(table -> !earlierTables.contains(table))
-                    .forEach(table -> fixture.damageObject(table.key().format(), InjectedDamage.Kind.DELETE));
-            fixture.repairOnce();
-            if (!cluster.runFsck().lostAndFound().isEmpty()) {
-                fixture.adoptAll();
-            }
-            fixture.commitDecision(
-                    new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
-            Container owner = fixture.owner.container();
-            long segmentId =
-                    cluster.await(owner.listSegments("", "", 10)).getFirst().segmentId();
-            assertThat(cluster.readText(owner, segmentId, 0, Long.MAX_VALUE)).isEqualTo("aaabbb");
+            long segmentId = loseCheckpointAndReopen(fixture, () -> fixture.appendText("bbb"), "aaabbb");
+            var writer = new ModelSegment.Writer(new WriterKey(segmentId, fixture.writer.key.writerId()));
 
-            long lastSequence = cluster.openWriter(owner, new WriterKey(segmentId, fixture.writer.key.writerId()))
+            for (int round = 0; round < 2; round++) {
+                Container owner = fixture.owner.container();
+                assertThatThrownBy(() -> cluster.openWriter(owner, writer.key))
+                        .hasMessageContaining("could not prove that sequence 1 is the last");
+                assertThatThrownBy(() -> cluster.await(
+                                RepairCluster.startAppend(owner, writer.newAppend(fixture.generation, 2, "bbb"))))
+                        .hasMessageContaining("could not prove that sequence 1 is the last");
+                assertThat(fixture.appendWithNewWriter(segmentId, "c")).isEqualTo(6 + round);
+                if (round == 0) {
+                    fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
+                }
+            }
+            assertThat(cluster.openWriter(fixture.owner.container().withScope(NameScope.KAFKA), writer.key)
+                            .lastSequence())
+                    .isEqualTo(1);
+        });
+    }
+
+    @Test
+    void writerResumesAfterAReopeningIfTheLostCheckpointHadNoAppendToItsSegment() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.appendWithNewWriter(fixture.segmentId, "bbb");
+            long segmentId = loseCheckpointAndReopen(
+                    fixture, () -> cluster.openWriter(fixture.owner.container(), fixture.writer.key), "aaabbb");
+
+            assertThat(cluster.openWriter(
+                                    fixture.owner.container(), new WriterKey(segmentId, fixture.writer.key.writerId()))
+                            .lastSequence())
+                    .isEqualTo(1);
+        });
+    }
+
+    @Test
+    void writerWhoseOnlyRowIsLostStoresNoAppendTwiceAfterAReopening() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            var writer = new ModelSegment.Writer(new WriterKey(fixture.segmentId, new UUID(0, 2)));
+            fixture.appendText("aaa");
+            long segmentId = loseCheckpointAndReopen(
+                    fixture,
+                    () -> cluster.await(RepairCluster.startAppend(
+                            fixture.owner.container(),
+                            writer.newAppend(
+                                    cluster.openWriter(fixture.owner.container(), writer.key)
+                                            .generation(),
+                                    1,
+                                    "bbb"))),
+                    "aaabbb");
+
+            long lastSequence = cluster.openWriter(
+                            fixture.owner.container(), new WriterKey(segmentId, writer.key.writerId()))
                     .lastSequence();
 
             KnownBug.expectFailure(
                     "bug-reopened-segment-stores-resend-twice",
-                    () -> assertThat(lastSequence).isEqualTo(2));
+                    () -> assertThat(lastSequence).isEqualTo(1));
         });
+    }
+
+    /** Checkpoints, loses the table chunks with the checkpoint of {@code lostChange}, and returns the reopened segment's id. */
+    private static long loseCheckpointAndReopen(RepairTest.Fixture fixture, Runnable lostChange, String expectedText) {
+        RepairCluster cluster = fixture.cluster;
+        cluster.await(fixture.owner.container().collectNow());
+        cluster.sleepMillis(2000);
+        List<TableChunkDescriptor> earlierTables =
+                cluster.recoverVersion().journal().tables();
+        lostChange.run();
+        cluster.await(fixture.owner.container().collectNow());
+        fixture.owner.process().kill();
+        cluster.recoverVersion().journal().tables().stream()
+                .filter(table -> !earlierTables.contains(table))
+                .forEach(table -> fixture.damageObject(table.key().format(), InjectedDamage.Kind.DELETE));
+        fixture.repairOnce();
+        if (!cluster.runFsck().lostAndFound().isEmpty()) {
+            fixture.adoptAll();
+        }
+        fixture.commitDecision(new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+        Container owner = fixture.owner.container();
+        long segmentId =
+                cluster.await(owner.listSegments("", "", 10)).getFirst().segmentId();
+        assertThat(cluster.readText(owner, segmentId, 0, Long.MAX_VALUE)).isEqualTo(expectedText);
+        return segmentId;
     }
 
     /** The long name puts the tombstone of the name and the deleted row in different blocks. */
@@ -312,9 +371,10 @@ class LostMetadataRepairTest {
             assertThat(report.lostRanges()).isEmpty();
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
             assertThat(fixture.getInfo().segmentId()).isEqualTo(expectedInfo.segmentId());
-            KnownBug.expectFailure(
-                    "bug-repair-suspends-intact-segments",
-                    () -> assertThat(report.suspendedSegments()).isEmpty());
+            assertThat(report.suspendedSegments()).isEmpty();
+            assertThat(fixture.appendText("ccc")).isEqualTo(3);
+            fixture.collectGarbage();
+            assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
 

@@ -548,8 +548,12 @@ class LostTailTest {
             fixture.collectGarbage();
             TakeoverHint committed = loseRecordsOfCheckpoints(fixture, 1).committed();
 
-            assertThat(cluster.runRepair()).singleElement().returns(List.of(), RepairReport::lostRanges);
+            List<RepairReport> reports = cluster.runRepair();
 
+            assertThat(reports).singleElement().returns(List.of(), RepairReport::lostRanges);
+            KnownBug.expectFailure(
+                    "bug-repair-suspends-intact-segments",
+                    () -> assertThat(reports.getFirst().suspendedSegments()).isEmpty());
             fixture.owner = cluster.startNode(committed);
             cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
             assertThat(fixture.getInfo().name()).isEqualTo("truck");

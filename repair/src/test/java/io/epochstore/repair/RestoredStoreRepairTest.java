@@ -485,6 +485,48 @@ class RestoredStoreRepairTest {
         });
     }
 
+    @Test
+    void lossOfTheTablesKeepsThePinOfAPromotion() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            long deletedId = appendToNewSegment(fixture, "deleted");
+            Map<String, byte[]> backupChunks =
+                    Maps.filterKeys(compactAndBackUp(fixture), key -> key.contains("/segment/"));
+            cluster.await(fixture.owner.container().deleteSegment(deletedId));
+            fixture.appendText("aaa");
+            restoreChunks(fixture, backupChunks);
+
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            fixture.repairOnce();
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ true));
+            fixture.collectGarbage();
+
+            assertThat(backupChunks).isNotEmpty();
+            assertThat(cluster.getObjects().keySet()).containsAll(backupChunks.keySet());
+            cluster.await(fixture.owner.container().getPins().releasePin(PinRow.PROMOTION_ID));
+            fixture.collectGarbage();
+            fixture.collectGarbage();
+            assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(backupChunks.keySet());
+        });
+    }
+
+    @Test
+    void lossOfTheTablesKeepsThePinOfAnUnprovedImport() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            restoreStore(fixture, appendAndBackUp(fixture, "aaa"), Map.of());
+            importConsistentCopy(fixture);
+            assertThat(cluster.recoverVersion().metadata().getPin(PinRow.UNPROVED_COPY_ID))
+                    .isPresent();
+
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            fixture.repairOnce();
+
+            assertThat(cluster.recoverVersion().metadata().getPin(PinRow.UNPROVED_COPY_ID))
+                    .isPresent();
+        });
+    }
+
     /** A promoted replica also has the chunks of the backups that followed the restored one. */
     @Test
     void chunkThatAnEarlierRestoreDiscardedReplacesNoBytes() {

@@ -2,6 +2,7 @@ package io.epochstore.core.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.AppendDigest;
@@ -56,6 +57,7 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.Unpooled;
+import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
@@ -115,6 +117,8 @@ record SampleObjects(long base) {
                         new LogOperation.OpenWriter(SEGMENT_ID, WRITER_ID, base, base + 1, -6),
                         new LogOperation.AppendData(
                                 SEGMENT_ID, WRITER_ID, base, base + 2, base + 1, base + 3, PAYLOAD.length(), crc32c),
+                        new LogOperation.SetMismatch(
+                                SEGMENT_ID, WRITER_ID, base, base + 2, base + 1, /* isMismatch= */ true),
                         new LogOperation.RemoveWriter(SEGMENT_ID, WRITER_ID),
                         new LogOperation.PutAttribute(SEGMENT_ID, getAttribute()),
                         new LogOperation.DeleteAttributes(SEGMENT_ID, new AttributeRange(base, -base, base + 1)),
@@ -122,6 +126,7 @@ record SampleObjects(long base) {
                         new LogOperation.TruncateSegment(SEGMENT_ID, base + 4),
                         new LogOperation.SealSegment(SEGMENT_ID),
                         new LogOperation.DeleteSegment(SEGMENT_ID, NAME))
+                .filter(operation -> formatVersion > 10 || !(operation instanceof LogOperation.SetMismatch))
                 .filter(operation -> formatVersion > 5 || !(operation instanceof LogOperation.AttributeOperation))
                 .filter(operation -> formatVersion > 1 || !(operation instanceof LogOperation.RemoveWriter))
                 .toList();
@@ -176,7 +181,9 @@ record SampleObjects(long base) {
                 formatVersion == 1
                         ? ImmutableLongArray.of()
                         : ImmutableLongArray.of(WriterRow.computeFingerprint(4, -7)),
-                formatVersion < 6 ? AppendDigest.EMPTY : new AppendDigest(base, -8));
+                formatVersion < 6 ? AppendDigest.EMPTY : new AppendDigest(base, -8),
+                /* mismatchBits= */ formatVersion > 10 ? BigInteger.valueOf(0x82) : BigInteger.ZERO,
+                /* isSequenceUnproved= */ formatVersion > 10);
     }
 
     ExtentRow getExtent() {
@@ -278,6 +285,8 @@ record SampleObjects(long base) {
         rows.putProgress(new SegmentProgressRow(SEGMENT_ID, base));
         rows.putPendingMark(SEGMENT_ID);
         rows.putWriter(getWriter(Format.VERSION));
+        rows.getPrefixWatches().raiseRoot(base);
+        rows.getPrefixWatches().addWatch(NAME);
         rows.getAttributes().putAttribute(SEGMENT_ID, getAttribute());
         rows.putPack(getPack());
         rows.addGarbage(getGarbage().key(), getGarbage().sizeBytes(), TIME_MILLIS);
@@ -320,6 +329,12 @@ record SampleObjects(long base) {
                     .writeLong(getAttribute().expiryOffset())
                     .writeLong(getAttribute().key().namespace())
                     .writeLong(getAttribute().key().index() ^ Long.MAX_VALUE);
+        }
+        if (formatVersion > 10) {
+            lastKey = new BinaryWriter()
+                    .writeByte(46)
+                    .writeLong(NAME.getBytes(UTF_8).length)
+                    .writeLong(Hashing.sha256().hashString(NAME, UTF_8).asLong());
         }
         return new TableChunkDescriptor(
                 getTableKey(), 0, sizeBytes, indexSizeBytes, new byte[0], lastKey.toByteArray());

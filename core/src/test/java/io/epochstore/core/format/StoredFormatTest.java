@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
+import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -23,10 +24,12 @@ import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.DamagedExtentRow;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PrefixWatches;
 import io.epochstore.core.format.table.TableView;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -107,9 +110,13 @@ class StoredFormatTest {
         JournalState snapshot = expected.getJournalState()
                 .applyEdits(expected.getEdits(), timeMillis)
                 .applyEdits(List.of(), timeMillis);
+        List<JournalEdit> edits = new ArrayList<>(expected.getEdits());
+        if (formatVersion > 10) {
+            edits.add(new JournalEdit.RepeatLiveChunks(
+                    snapshot.tables(), snapshot.inheritedLog(), snapshot.logStart(), snapshot.committedLogOffset()));
+        }
         assertThat(JournalRecord.readSlot(store, expected.getJournalKey(15)))
-                .isEqualTo(
-                        new Slot.Written<JournalRecord>(new JournalRecord.Delta(expected.getEdits(), timeMillis), 15));
+                .isEqualTo(new Slot.Written<JournalRecord>(new JournalRecord.Delta(edits, timeMillis), 15));
         assertThat(JournalRecord.readSlot(store, expected.getJournalKey(16)))
                 .isEqualTo(new Slot.Written<JournalRecord>(new JournalRecord.Snapshot(snapshot), 16));
 
@@ -141,6 +148,13 @@ class StoredFormatTest {
         assertThat(rows.scanGarbage()).containsExactly(expected.getGarbage());
         assertThat(rows.findExtent(SEGMENT_ID, expected.getExtent().getEndOffset() - 1))
                 .contains(expected.getExtent());
+        if (formatVersion > 10) {
+            var ids = new PrefixWatches.CollectedIds(expected.base(), expected.base());
+            assertThat(rows.getPrefixWatches().getWatches(List.of(SampleObjects.NAME, "other")))
+                    .containsEntry(SampleObjects.NAME, new PrefixWatches.Watch(/* exists= */ true, ids))
+                    .containsEntry("other", new PrefixWatches.Watch(/* exists= */ false, ids));
+            assertThat(rows.getCounter(Counter.PREFIX_WATCH_COUNT)).isEqualTo(1);
+        }
         if (formatVersion > 1) {
             ExtentRow damaged = expected.getDamagedExtent();
             for (ExtentRow extent : List.of(damaged, expected.getLostExtent())) {

@@ -35,6 +35,7 @@ final class JournalCodec {
     private static final int REPEAT_PREVIOUS_RECORD = 12;
     private static final int REPEAT_INHERITED_LOG = 13;
     private static final int SET_WRITE_SET = 17;
+    private static final int REPEAT_LIVE_CHUNKS = 34;
 
     /** The tag of a snapshot's field with {@link JournalState#committedLogOffset}. */
     private static final int COMMITTED_LOG_OFFSET_TAG = 5;
@@ -170,6 +171,19 @@ final class JournalCodec {
         writer.writeVarLong(range.epoch()).writeVarLong(range.startOffset()).writeVarLong(range.endOffset());
     }
 
+    private static void writePlacedLogRange(LogRange range, BinaryWriter writer) {
+        writeLogRange(range, writer);
+        writer.writeList(range.buckets(), EpochPlacement::writeBucket);
+    }
+
+    private static LogRange readPlacedLogRange(BinaryReader reader) {
+        return new LogRange(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readList(EpochPlacement::readBucket));
+    }
+
     private static void writeGarbageRange(GarbageRange range, BinaryWriter writer) {
         range.firstKey().writeTo(writer);
         writer.writeVarLong(range.count()).writeVarLong(range.sizeBytes()).writeLong(range.markTimeMillis());
@@ -182,10 +196,13 @@ final class JournalCodec {
             case JournalEdit.RepeatPreviousRecord(List<JournalEdit> edits) ->
                 writer.writeByte(REPEAT_PREVIOUS_RECORD).writeList(edits, JournalCodec::writeEdit);
             case JournalEdit.RepeatInheritedLog(List<LogRange> ranges) ->
-                writer.writeByte(REPEAT_INHERITED_LOG).writeList(ranges, (range, element) -> {
-                    writeLogRange(range, element);
-                    element.writeList(range.buckets(), EpochPlacement::writeBucket);
-                });
+                writer.writeByte(REPEAT_INHERITED_LOG).writeList(ranges, JournalCodec::writePlacedLogRange);
+            case JournalEdit.RepeatLiveChunks live ->
+                writer.writeByte(REPEAT_LIVE_CHUNKS)
+                        .writeList(live.tables(), TableChunkDescriptor::writeTo)
+                        .writeList(live.inheritedLog(), JournalCodec::writePlacedLogRange)
+                        .writeVarLong(live.logStart())
+                        .writeVarLong(live.committedLogOffset());
             case AddIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ADD_INTENT));
             case PublishIntent(ChunkKey key) -> key.writeTo(writer.writeByte(PUBLISH_INTENT));
             case AbandonIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ABANDON_INTENT));
@@ -239,11 +256,13 @@ final class JournalCodec {
                         body.readList(reader -> readEdit(reader, containerId, /* nested= */ true)));
             }
             case REPEAT_INHERITED_LOG ->
-                new JournalEdit.RepeatInheritedLog(body.readList(reader -> new LogRange(
-                        reader.readVarLong(),
-                        reader.readVarLong(),
-                        reader.readVarLong(),
-                        reader.readList(EpochPlacement::readBucket))));
+                new JournalEdit.RepeatInheritedLog(body.readList(JournalCodec::readPlacedLogRange));
+            case REPEAT_LIVE_CHUNKS ->
+                new JournalEdit.RepeatLiveChunks(
+                        body.readList(reader -> TableChunkDescriptor.readFrom(reader, containerId)),
+                        body.readList(JournalCodec::readPlacedLogRange),
+                        body.readVarLong(),
+                        body.readVarLong());
             default -> throw body.newUnknownTag("journal edit", tag);
         };
     }

@@ -25,6 +25,37 @@ public sealed interface JournalEdit {
         }
     }
 
+    /** The live chunks of the record's own version, from which a repair continues after a loss of earlier records. It changes no state. */
+    record RepeatLiveChunks(
+            List<TableChunkDescriptor> tables, List<LogRange> inheritedLog, long logStart, long committedLogOffset)
+            implements JournalEdit {
+        public RepeatLiveChunks {
+            tables = List.copyOf(tables);
+            inheritedLog = List.copyOf(inheritedLog);
+        }
+
+        static RepeatLiveChunks of(JournalState version) {
+            return new RepeatLiveChunks(
+                    version.tables(), version.inheritedLog(), version.logStart(), version.committedLogOffset());
+        }
+
+        /** Returns the version at {@code offset} with the intents and marks of {@code earlier}, which is any version of the same epoch. */
+        public JournalState restoreVersion(JournalState earlier, long offset) {
+            return new JournalState(
+                    earlier.containerId(),
+                    earlier.epoch(),
+                    offset,
+                    tables,
+                    inheritedLog,
+                    logStart,
+                    earlier.intents(),
+                    earlier.garbage(),
+                    earlier.placement(),
+                    committedLogOffset,
+                    /* reducedWriteSet= */ List.of());
+        }
+    }
+
     /** Names a pack, table or segment chunk of the current epoch. Its PUT may start once this edit is durable. */
     record AddIntent(ChunkKey key) implements JournalEdit {}
 

@@ -26,6 +26,13 @@ public sealed interface JournalRecord {
                     : Optional.empty();
         }
 
+        /** Returns the live chunks after this record, with which each delta after the first slot ends from format 11 on. */
+        public Optional<JournalEdit.RepeatLiveChunks> findLiveChunks() {
+            return !edits.isEmpty() && edits.getLast() instanceof JournalEdit.RepeatLiveChunks live
+                    ? Optional.of(live)
+                    : Optional.empty();
+        }
+
         /** Returns the claim that this record confirms. Only the first slot has one, from format 3 on. */
         public Optional<JournalEdit.ConfirmClaim> findClaim() {
             return !edits.isEmpty() && edits.getFirst() instanceof JournalEdit.ConfirmClaim claim

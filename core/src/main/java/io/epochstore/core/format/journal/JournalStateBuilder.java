@@ -53,7 +53,10 @@ final class JournalStateBuilder {
 
     void applyEdit(JournalEdit edit) {
         switch (edit) {
-            case JournalEdit.ConfirmClaim _, JournalEdit.RepeatPreviousRecord _, JournalEdit.RepeatInheritedLog _ -> {}
+            case JournalEdit.ConfirmClaim _,
+                    JournalEdit.RepeatPreviousRecord _,
+                    JournalEdit.RepeatInheritedLog _,
+                    JournalEdit.RepeatLiveChunks _ -> {}
             case AddIntent(ChunkKey key) -> addIntent(key);
             case PublishIntent(ChunkKey key) -> {
                 checkArgument(!(key instanceof TableKey), "table chunk %s must be published by ReplaceTables", key);

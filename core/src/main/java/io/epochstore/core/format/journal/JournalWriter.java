@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,12 +157,15 @@ public final class JournalWriter {
         List<JournalEdit> newEdits = batch.stream()
                 .flatMap(submission -> submission.edits().stream())
                 .toList();
-        List<JournalEdit> edits =
-                Stream.concat(repeatedEdits.stream(), newEdits.stream()).toList();
+        List<JournalEdit> edits = new ArrayList<>(repeatedEdits);
+        edits.addAll(newEdits);
         repeatedEdits = List.of(new JournalEdit.RepeatPreviousRecord(newEdits));
         long timeMillis = store.getTimeMillis(environment.clock());
         JournalState newState = state.applyEdits(edits, timeMillis);
         JournalKey key = newState.getJournalKey(newState.offset());
+        if (key.offset() > JournalState.FIRST_SLOT) {
+            edits.add(JournalEdit.RepeatLiveChunks.of(newState));
+        }
         byte[] content =
                 JournalCodec.encode(store.clusterId(), key, new JournalRecord.Delta(edits, timeMillis), newState);
         CompletableFuture<Void> markers = JournalProgress.createMarkers(store, environment.scheduler(), newState);

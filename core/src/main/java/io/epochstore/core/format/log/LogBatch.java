@@ -89,6 +89,12 @@ public final class LogBatch {
         return size == 0;
     }
 
+    /** Returns a header of the operations so far, for searching them. Its time and its positions in the chunk are not valid. */
+    public LogHeader previewHeader(LogKey key) {
+        var groups = new SegmentGroups(Arrays.copyOf(segmentIds, size));
+        return new LogHeader(key, LogCodec.encodeBody(key.offset(), 0, groups, this::writeOperation), 0);
+    }
+
     /** Copies the header and the payloads into one new buffer. */
     public LogChunk assembleChunk(
             UUID clusterId, LogKey key, long committedOffset, long commitTimeMillis, ByteBufAllocator allocator) {

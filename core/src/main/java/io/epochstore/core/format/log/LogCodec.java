@@ -48,6 +48,7 @@ final class LogCodec {
     private static final int OPEN_IMPORT = 31;
     private static final int IMPORT_WRITER = 32;
     private static final int RENEW_GRACE = 33;
+    private static final int SET_MISMATCH = 34;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -115,6 +116,13 @@ final class LogCodec {
                         .writeVarLong(open.generation())
                         .writeVarLong(open.lastSequence())
                         .writeLong(open.openToken());
+            case LogOperation.SetMismatch mismatch ->
+                writer.writeByte(SET_MISMATCH)
+                        .writeUuid(mismatch.writerId())
+                        .writeVarLong(mismatch.generation())
+                        .writeVarLong(mismatch.lastSequence())
+                        .writeVarLong(mismatch.sequence())
+                        .writeBoolean(mismatch.isMismatch());
             case RemoveWriter remove -> writer.writeByte(REMOVE_WRITER).writeUuid(remove.writerId());
             case LogOperation.PutAttribute(long _, Attribute attribute) ->
                 AttributeCodec.writeValue(
@@ -200,6 +208,14 @@ final class LogCodec {
             case OPEN_WRITER ->
                 new OpenWriter(
                         segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong(), reader.readLong());
+            case SET_MISMATCH ->
+                new LogOperation.SetMismatch(
+                        segmentId,
+                        reader.readUuid(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readBoolean());
             case REMOVE_WRITER -> new RemoveWriter(segmentId, reader.readUuid());
             case CHANGE_RULE -> {
                 reader.check(

@@ -1,7 +1,10 @@
 package io.epochstore.core.format.log;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
@@ -54,6 +57,24 @@ public sealed interface LogOperation {
             implements WriterOperation {
         public long getEndOffset() {
             return offset + length;
+        }
+    }
+
+    /** Records whether the latest resend of {@code sequence} failed to match its original. Every other writer operation clears all mismatches. */
+    record SetMismatch(
+            long segmentId, UUID writerId, long generation, long lastSequence, long sequence, boolean isMismatch)
+            implements WriterOperation {
+        public SetMismatch {
+            checkArgument(
+                    sequence <= lastSequence && lastSequence - sequence < Limits.MAX_UNACKNOWLEDGED_APPENDS,
+                    "sequence %s cannot be resent at lastSequence %s",
+                    sequence,
+                    lastSequence);
+        }
+
+        /** Returns the index of the sequence in the mismatch bits of the writer's row. */
+        public int getBitIndex() {
+            return (int) (lastSequence - sequence);
         }
     }
 

@@ -25,7 +25,9 @@ public enum Counter {
     /** The version of the rules, or 0 if there has never been one. */
     RULES_VERSION(68),
     /** 1 from a repair that may have lost a rule until its release. */
-    RULES_UNPROVED(69);
+    RULES_UNPROVED(69),
+    /** The number of {@link PrefixWatches} of non-empty prefixes. A repair can leave it too high. */
+    PREFIX_WATCH_COUNT(70);
 
     /** The code of the rows that map the end of a suspect interval of commit times to its start. */
     public static final int SUSPECT_INTERVAL_CODE = 12;

@@ -56,6 +56,7 @@ public record DecodedRow(
             case GARBAGE -> codec.decodeGarbage(row);
             case QUARANTINE -> codec.decodeQuarantine(row);
             case RULES -> codec.decodeValue(row, RuleCodec::readRule);
+            case PREFIX_WATCHES -> PrefixWatches.CollectedIds.decode(codec, row);
             case PINS -> codec.decodePin(row);
             case PINNED_KEYS -> codec.decodePinnedKey(row);
             case KNOWN_DAMAGE -> KnownDamageRow.decode(codec, row);

@@ -41,6 +41,11 @@ public final class MetadataBatch extends MetadataView {
         return new AttributeTables.Batch(view.codec, view.rows, changes);
     }
 
+    @Override
+    public PrefixWatches.Batch getPrefixWatches() {
+        return new PrefixWatches.Batch(super.getPrefixWatches(), this);
+    }
+
     public boolean isEmpty() {
         return changes.getRowCount() == 0;
     }
@@ -168,8 +173,11 @@ public final class MetadataBatch extends MetadataView {
         }
     }
 
-    /** Removes the last rows of a deleted segment, after its name, extents and writers are gone. */
+    /** Removes the last rows of a deleted segment, after its name, extents and writers are gone. Blocks. */
     public void deleteSegment(long segmentId) {
+        getSegment(segmentId)
+                .filter(segment -> segment.length() > segment.initialStartOffset())
+                .ifPresent(getPrefixWatches()::recordCollection);
         changes.delete(Table.SEGMENTS.encodeKey(segmentId));
         changes.delete(Table.SEGMENT_PROGRESS.encodeKey(segmentId));
         deletePendingMark(segmentId);

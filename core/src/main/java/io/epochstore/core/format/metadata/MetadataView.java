@@ -80,6 +80,10 @@ public sealed class MetadataView permits MetadataBatch {
         return new AttributeTables(codec, rows);
     }
 
+    public PrefixWatches getPrefixWatches() {
+        return new PrefixWatches(codec, rows);
+    }
+
     public InlineExtents getInlineExtents() {
         return inlineExtents;
     }

@@ -32,6 +32,9 @@ public record PinRow(
     /** The id of the pin that every container has. It has no stored row, and its keys are the {@link QuarantineRow}s. */
     public static final long QUARANTINE_ID = 0;
 
+    /** The id of the pin with which a promoted cluster keeps the chunks of its repository's backups. */
+    public static final long PROMOTION_ID = 1;
+
     /** The id of the pin that keeps nothing, and states that an imported copy may lack acknowledged operations. */
     public static final long UNPROVED_COPY_ID = 2;
 

@@ -21,6 +21,7 @@ import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.TaggedFields;
 import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.Row;
+import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -30,6 +31,8 @@ import java.util.function.Function;
 public final class RowCodec {
     private static final int WRITER_FINGERPRINTS_TAG = 1;
     private static final int WRITER_DIGEST_TAG = 2;
+    private static final int WRITER_MISMATCH_TAG = 3;
+    private static final int WRITER_UNPROVED_TAG = 33;
     private static final int SEGMENT_SUSPENSION_TAG = 5;
     private static final int SEGMENT_GRACE_TAG = 19;
     private static final int SEGMENT_IMPORT_TAG = 31;
@@ -199,6 +202,15 @@ public final class RowCodec {
                     WRITER_DIGEST_TAG,
                     field -> field.writeVarLong(digest.appendCount()).writeLong(digest.value()));
         }
+        if (writer.mismatchBits().signum() != 0) {
+            TaggedFields.writeField(
+                    value,
+                    WRITER_MISMATCH_TAG,
+                    field -> field.writeRawBytes(writer.mismatchBits().toByteArray()));
+        }
+        if (writer.isSequenceUnproved()) {
+            TaggedFields.writeField(value, WRITER_UNPROVED_TAG, _ -> {});
+        }
         return new Row(encodeWriterKey(writer.getKey()), value.toByteArray());
     }
 
@@ -211,7 +223,8 @@ public final class RowCodec {
             long lastActiveTimeMillis = value.readVarLong();
             long lastAppendEndOffset = value.readVarLong();
             ImmutableLongArray recentOffsets = readRecentOffsets(value);
-            TaggedFields fields = TaggedFields.readFrom(value, WRITER_FINGERPRINTS_TAG, WRITER_DIGEST_TAG);
+            TaggedFields fields = TaggedFields.readFrom(
+                    value, WRITER_FINGERPRINTS_TAG, WRITER_DIGEST_TAG, WRITER_MISMATCH_TAG, WRITER_UNPROVED_TAG);
             return new WriterRow(
                     Table.decodeField(key, 0),
                     new UUID(Table.decodeField(key, 1), Table.decodeField(key, 2)),
@@ -225,7 +238,12 @@ public final class RowCodec {
                             .orElse(ImmutableLongArray.of()),
                     fields.readField(
                                     WRITER_DIGEST_TAG, field -> new AppendDigest(field.readVarLong(), field.readLong()))
-                            .orElse(AppendDigest.EMPTY));
+                            .orElse(AppendDigest.EMPTY),
+                    fields.readField(
+                                    WRITER_MISMATCH_TAG,
+                                    field -> new BigInteger(1, field.readRawBytes(field.getRemaining())))
+                            .orElse(BigInteger.ZERO),
+                    fields.readField(WRITER_UNPROVED_TAG, _ -> true).isPresent());
         });
     }
 

@@ -42,6 +42,8 @@ public enum Table {
     RULES(35),
     /** An index of the segments that have a grace period, with the earliest time at which their first one ends. */
     GRACE_PERIODS(36),
+    /** See {@link PrefixWatches}. */
+    PREFIX_WATCHES(46),
     PINS(20),
     PINNED_KEYS(21),
     LOST_AND_FOUND(22),

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param samples with increasing offsets and non-decreasing times. If there are more than {@link #MAX_SAMPLES}, their time
  *     span is divided into that many equal intervals, and the last sample of each is kept.
- * @param endsWithinAppend whether an import has split an append of the original at the last sample
+ * @param endsWithinAppend whether an import or a repair may have split an append at the last sample
  */
 public record TimeIndex(List<Sample> samples, boolean endsWithinAppend) {
     public static final int MAX_SAMPLES = 16;

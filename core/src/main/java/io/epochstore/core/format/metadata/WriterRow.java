@@ -3,6 +3,7 @@ package io.epochstore.core.format.metadata;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.WriterKey;
+import java.math.BigInteger;
 import java.util.OptionalLong;
 import java.util.UUID;
 
@@ -17,6 +18,9 @@ import java.util.UUID;
  * @param recentFingerprints the {@linkplain #computeFingerprint fingerprints} of the last of those appends. Only the
  *     appends that format 1 recorded in a row have none
  * @param digest covers the appends that end with {@code lastSequence}
+ * @param mismatchBits bit {@code n} is set if the latest resend of {@code lastSequence - n} differed from its original or could not be
+ *     compared. That blocks the new appends that do not acknowledge it
+ * @param isSequenceUnproved whether a repair has kept bytes that this writer may have appended after {@code lastSequence}
  */
 public record WriterRow(
         long segmentId,
@@ -28,7 +32,9 @@ public record WriterRow(
         long lastAppendEndOffset,
         ImmutableLongArray recentOffsets,
         ImmutableLongArray recentFingerprints,
-        AppendDigest digest) {
+        AppendDigest digest,
+        BigInteger mismatchBits,
+        boolean isSequenceUnproved) {
     /** Returns the value by which a resend is compared with its original. */
     public static long computeFingerprint(int length, int crc32c) {
         return (long) length << Integer.SIZE | Integer.toUnsignedLong(crc32c);

@@ -1,5 +1,7 @@
 package io.epochstore.core.read.prefix;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -12,6 +14,7 @@ import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.Lineage;
+import io.epochstore.core.format.metadata.PrefixWatches;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
@@ -39,6 +42,7 @@ final class PrefixLoader {
     private final Map<Long, Long> initialOffsets = new HashMap<>();
 
     private @Nullable ContainerException rejection;
+    private boolean isWatched;
 
     PrefixLoader(Snapshot snapshot, PrefixStart start, NameScope scope, Lineage lineage, PrefixListener listener) {
         this.snapshot = snapshot;
@@ -79,15 +83,22 @@ final class PrefixLoader {
         }
     }
 
-    /** Follows the last row. {@code log} is that of the snapshot. */
-    void finishLoad(List<Commit> log) {
-        runStep(() -> applyLogAndPosition(log));
+    /** Follows the last row. The arguments are those of the snapshot. */
+    void finishLoad(List<Commit> log, long nextSerial, Map<String, PrefixWatches.Watch> watches) {
+        PrefixWatches.Watch watch = requireNonNull(watches.get(start.prefix()));
+        isWatched = watch.exists();
+        runStep(() -> applyLogAndPosition(log, nextSerial, watch));
     }
 
     /** Returns the error that has ended this load, but not the others of its scan. */
     @Nullable
     ContainerException getRejection() {
         return rejection;
+    }
+
+    /** Returns the prefix if the tables do not yet record the collection of its segments. */
+    Optional<String> findUnwatchedPrefix() {
+        return isWatched ? Optional.empty() : Optional.of(start.prefix());
     }
 
     PrefixState getState() {
@@ -104,14 +115,14 @@ final class PrefixLoader {
         }
     }
 
-    private void applyLogAndPosition(List<Commit> log) {
+    private void applyLogAndPosition(List<Commit> log, long nextSerial, PrefixWatches.Watch watch) {
         for (Commit commit : log) {
             if (state.isAffectedBy(commit)) {
                 replayHeader(commit.chunk().getHeader());
             }
         }
-        long nextSerial = snapshot.loadCounters().nextSerial();
         state.discoveryMark = lineage.toPublicId(nextSerial * Format.MAX_CONTAINERS);
+        reportCollectedSegment(watch.ids(), nextSerial);
         for (List<Integer> positionIndexes : Lists.partition(applyKnownOffsets(), MAX_CONCURRENT_ROWS)) {
             checkAbsent(positionIndexes);
             positionIndexes.forEach(index ->
@@ -126,6 +137,29 @@ final class PrefixLoader {
         state.updateCharge();
     }
 
+    /** Reports the last matching segment that was both created and collected since the consumer's previous session. */
+    private void reportCollectedSegment(PrefixWatches.CollectedIds collectedIds, long nextSerial) {
+        long storedId = collectedIds.getMaxId(scope);
+        if (storedId == Lineage.NO_SEGMENT_ID
+                || start.discoveryMark() == 0
+                || lineage.isEndedBelow(storedId, start.discoveryMark(), nextSerial, snapshot.tables())) {
+            return;
+        }
+        long publicId = lineage.toPublicId(storedId);
+        if (!isInPosition(publicId)) {
+            state.queueCollectedSegment(
+                    publicId,
+                    new ContainerException(
+                            ErrorCode.SEGMENT_NOT_FOUND,
+                            "segment %d, and possibly earlier ones, were created, deleted and collected while the consumer of prefix '%s' was disconnected; their names and lengths are no longer recorded"
+                                    .formatted(publicId, start.prefix())));
+        }
+    }
+
+    private boolean isInPosition(long publicId) {
+        return Collections.binarySearch(start.segmentIds().asList(), publicId) >= 0;
+    }
+
     /** Until the position is applied, the next offset of a cursor is its segment's start offset. */
     private void addRow(SegmentRow row) {
         int index = cursors.insert(row.segmentId(), row.name(), row.startOffset(), row.length());
@@ -137,9 +171,7 @@ final class PrefixLoader {
     }
 
     private void addInitialOffset(long storedId, long offset) {
-        if (offset > 0
-                && start.discoveryMark() != 0
-                && Collections.binarySearch(start.segmentIds().asList(), lineage.toPublicId(storedId)) < 0) {
+        if (offset > 0 && start.discoveryMark() != 0 && !isInPosition(lineage.toPublicId(storedId))) {
             initialOffsets.put(storedId, offset);
         }
     }

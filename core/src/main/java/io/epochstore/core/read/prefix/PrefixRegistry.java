@@ -2,6 +2,7 @@ package io.epochstore.core.read.prefix;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.PrefixListener;
+import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
@@ -11,11 +12,15 @@ import io.epochstore.core.state.segment.LiveChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The prefix subscriptions of one epoch. Confined to the epoch's executor. */
 public final class PrefixRegistry {
@@ -24,6 +29,9 @@ public final class PrefixRegistry {
 
     /** The most subscriptions of one tenant in a scan. */
     private static final int MAX_TENANT_LOADS = 256;
+
+    /** Bounds the heap while publications stall. The next session of a further prefix tries again. */
+    private static final int MAX_PENDING_WATCHES = 1024;
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
@@ -43,9 +51,19 @@ public final class PrefixRegistry {
     private final SequencedSet<PrefixSubscription> refused = new LinkedHashSet<>();
 
     private final OneShotTimer retryTimer;
+    private final Function<Consumer<MetadataBatch>, CompletableFuture<?>> changeTables;
 
+    /** The prefixes whose watches are not yet durable. */
+    private final Set<String> pendingWatches = new HashSet<>();
+
+    /** {@code changeTables} publishes a change at once, and returns a future that completes when that is durable. */
     public PrefixRegistry(
-            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentReaders readers) {
+            EpochContext context,
+            CommittedState state,
+            OwnershipConfirmer confirmer,
+            SegmentReaders readers,
+            Function<Consumer<MetadataBatch>, CompletableFuture<?>> changeTables) {
+        this.changeTables = changeTables;
         this.context = context;
         this.state = state;
         this.confirmer = confirmer;
@@ -83,6 +101,15 @@ public final class PrefixRegistry {
     void endScan(PrefixScan scan) {
         scans.remove(scan);
         startScans();
+    }
+
+    /** No subscription waits for its watch: without one, a collection can only cause an error that concerns another prefix. */
+    void addWatch(String prefix) {
+        if (pendingWatches.size() < MAX_PENDING_WATCHES && pendingWatches.add(prefix)) {
+            context.executeAfter(
+                    changeTables.apply(rows -> rows.getPrefixWatches().addWatch(prefix)),
+                    _ -> pendingWatches.remove(prefix));
+        }
     }
 
     void scheduleRetry(PrefixSubscription subscription) {

@@ -2,6 +2,7 @@ package io.epochstore.core.read.prefix;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.format.metadata.PrefixWatches;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.objectstore.scheduler.RequestClass;
@@ -9,6 +10,7 @@ import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -100,7 +102,14 @@ final class PrefixScan {
                     .forEach(row -> loaders.forEach(loader -> loader.offerRow(row)));
         }
         List<Commit> log = snapshot.log().stream().map(Commit::new).toList();
-        loaders.forEach(loader -> loader.finishLoad(log));
+        Map<String, PrefixWatches.Watch> watches = snapshot.tables()
+                .getPrefixWatches()
+                .getWatches(loads.stream()
+                        .map(load -> load.start().prefix())
+                        .distinct()
+                        .toList());
+        long nextSerial = snapshot.loadCounters().nextSerial();
+        loaders.forEach(loader -> loader.finishLoad(log, nextSerial, watches));
         return new Result(log, loaders);
     }
 
@@ -109,6 +118,7 @@ final class PrefixScan {
             PrefixLoader loader = result.loaders().get(index);
             ContainerException rejection = loader.getRejection();
             if (rejection == null) {
+                loader.findUnwatchedPrefix().ifPresent(registry::addWatch);
                 subscriptions.get(index).startDelivery(loader.getState(), result.log(), laterCommits);
             } else {
                 subscriptions.get(index).fail(rejection);

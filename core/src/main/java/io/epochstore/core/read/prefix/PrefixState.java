@@ -12,6 +12,7 @@ import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.Lineage;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class PrefixState {
     private final NameScope scope;
     private final PrefixListener listener;
     private long chargedBytes;
+
+    /** The public id of a collected segment that the consumer has yet to discover, or 0. */
+    private long collectedId;
 
     PrefixState(String prefix, NameScope scope, Lineage lineage, PrefixListener listener) {
         this.prefix = prefix;
@@ -102,11 +106,15 @@ final class PrefixState {
     }
 
     boolean hasDiscoveries() {
-        return cursors.findFirstName() >= 0;
+        return collectedId != 0 || cursors.findFirstName() >= 0;
     }
 
     /** Returns false if {@code batch} has no room for all segments that the consumer has yet to discover. */
     boolean tryAddDiscoveries(BatchBuilder batch) {
+        if (collectedId != 0 && !batch.tryAddDiscovery(new PrefixBatch.Discovery(collectedId, "", 0))) {
+            return false;
+        }
+        collectedId = 0;
         for (int index = cursors.findFirstName(); index >= 0; index = cursors.findFirstName()) {
             if (!batch.tryAddDiscovery(new PrefixBatch.Discovery(
                     getPublicId(index), cursors.getName(index), cursors.getNextOffset(index)))) {
@@ -115,6 +123,12 @@ final class PrefixState {
             cursors.dropName(index);
         }
         return true;
+    }
+
+    /** The discovery puts the id in the consumer's position before the mark passes it, so a later session repeats an undelivered error. */
+    void queueCollectedSegment(long publicId, ContainerException error) {
+        collectedId = publicId;
+        queueAbsence(new PrefixBatch.Event(PrefixBatch.Kind.REMOVED, publicId, 0, Optional.of(error)));
     }
 
     void queueAbsence(PrefixBatch.Event absence) {

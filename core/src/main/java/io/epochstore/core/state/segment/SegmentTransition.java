@@ -71,6 +71,7 @@ public final class SegmentTransition {
             case LogOperation.ChangeRule _,
                     LogOperation.OpenWriter _,
                     LogOperation.ImportWriter _,
+                    LogOperation.SetMismatch _,
                     LogOperation.RemoveWriter _,
                     LogOperation.AttributeOperation _ -> row;
         };

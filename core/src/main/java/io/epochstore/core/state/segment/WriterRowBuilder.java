@@ -79,7 +79,9 @@ public final class WriterRowBuilder {
                         storedRow.map(WriterRow::lastAppendEndOffset).orElse(0L)),
                 selectRetryable(storedRow.map(WriterRow::recentOffsets), OFFSET),
                 selectRetryable(storedRow.map(WriterRow::recentFingerprints), FINGERPRINT),
-                state.getDigest());
+                state.getDigest(),
+                state.getMismatchBits(),
+                state.isSequenceUnproved());
     }
 
     /** Continues {@code storedValues} with a logged {@code column}, and keeps the values of the appends that may be retried. */

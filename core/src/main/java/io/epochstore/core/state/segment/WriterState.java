@@ -6,6 +6,7 @@ import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.WriterRow;
+import java.math.BigInteger;
 import java.util.OptionalLong;
 
 /**
@@ -21,6 +22,16 @@ public final class WriterState {
     /** Empty until the operation or row that holds the token of {@code generation} is applied. */
     private OptionalLong openToken = OptionalLong.empty();
 
+    private BigInteger mismatchBits = BigInteger.ZERO;
+
+    /** The mismatch bits that the applied operations determine, whatever the stored row has. */
+    private BigInteger replayedBits = BigInteger.ZERO;
+
+    /** Whether an applied operation has confirmed the last sequence, which clears the mismatches of the stored row. */
+    private boolean isSequenceReplayed;
+
+    private boolean isSequenceUnproved;
+
     private long lastSequence;
     private long appliedAppendCount;
     private long appliedDigestValue;
@@ -34,6 +45,13 @@ public final class WriterState {
     private void applyOpen(LogOperation.OpenWriter open) {
         continueFrom(open.generation(), open.lastSequence());
         openToken = OptionalLong.of(open.openToken());
+    }
+
+    private void applyMismatch(LogOperation.SetMismatch mismatch) {
+        continueFrom(mismatch.generation(), mismatch.lastSequence());
+        int bitIndex = mismatch.getBitIndex();
+        mismatchBits = mismatch.isMismatch() ? mismatchBits.setBit(bitIndex) : mismatchBits.clearBit(bitIndex);
+        replayedBits = replayedBits.setBit(bitIndex);
     }
 
     private void applyAppend(LogOperation.AppendData append) {
@@ -54,9 +72,14 @@ public final class WriterState {
 
     /** Applies one of this writer's committed operations. */
     void replay(LogOperation.WriterOperation operation) {
+        if (!(operation instanceof LogOperation.SetMismatch)) {
+            mismatchBits = BigInteger.ZERO;
+            isSequenceReplayed = true;
+        }
         switch (operation) {
             case LogOperation.AppendData append -> applyAppend(append);
             case LogOperation.OpenWriter open -> applyOpen(open);
+            case LogOperation.SetMismatch mismatch -> applyMismatch(mismatch);
             case LogOperation.RemoveWriter _ -> applyRemoval();
             case LogOperation.ImportWriter imported -> applyImport(imported);
         }
@@ -103,6 +126,10 @@ public final class WriterState {
                 lastSequence - appliedAppendCount,
                 row);
         openToken = OptionalLong.of(openToken.orElse(row.openToken()));
+        if (!isSequenceReplayed) {
+            mismatchBits = mismatchBits.or(row.mismatchBits().andNot(replayedBits));
+            isSequenceUnproved = row.isSequenceUnproved();
+        }
         firstRetryableSequence = Math.max(firstRetryableSequence, row.getFirstRetryableSequence());
         storedDigest = row.digest();
     }
@@ -124,6 +151,16 @@ public final class WriterState {
 
     public long getOpenToken() {
         return openToken.orElse(0);
+    }
+
+    /** See {@link WriterRow#mismatchBits}. */
+    public BigInteger getMismatchBits() {
+        return mismatchBits;
+    }
+
+    /** See {@link WriterRow#isSequenceUnproved}. */
+    public boolean isSequenceUnproved() {
+        return isSequenceUnproved;
     }
 
     public long getLastSequence() {

@@ -1,5 +1,7 @@
 package io.epochstore.core.write.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendMetadata;
@@ -10,31 +12,28 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.write.command.Duplicate.AppendId;
 import io.epochstore.core.write.commit.Charges;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** A batch of appends, each with its own outcome. */
 public final class AppendCommand extends Command<AppendResults> {
     private final AppendColumns appends;
     private final AppendResults results;
 
-    /** Null unless the batch has a duplicate. */
-    private @Nullable Duplicates duplicates;
-
-    /** False once the duplicates, if any, are being compared. */
+    /** False once the rows have shown that no append repeats one of an earlier command. */
     private boolean mayHaveDuplicates;
 
-    /** The outcomes of the duplicates whose originals had committed before this command's turn. */
+    /** The outcomes of the duplicates whose originals belong to earlier commands. */
     private Map<Duplicate, Outcome<Long>> comparisons = Map.of();
-
-    private record Duplicates(DuplicateResolver resolver, Map<Integer, Duplicate> byIndex) {}
 
     /** Takes ownership of {@code appends}. */
     public AppendCommand(AppendColumns appends) {
@@ -111,30 +110,49 @@ public final class AppendCommand extends Command<AppendResults> {
         }
     }
 
-    /** Adds the duplicates that must be compared before the command applies. Its rows must have loaded. */
-    void collectDuplicates(WriterRows writers, List<Duplicate> target) {
-        for (int index = 0; mayHaveDuplicates && index < appends.getCount(); index++) {
+    /** Notes that earlier commands are still queued, whose appends the rows do not show yet. */
+    void markQueued() {
+        mayHaveDuplicates = true;
+    }
+
+    /** Returns the duplicates of applied appends that have no outcome yet. The command's rows must have loaded. */
+    List<Duplicate> listUncomparedDuplicates(WriterRows writers) {
+        if (!mayHaveDuplicates) {
+            return List.of();
+        }
+        List<Duplicate> duplicates = new ArrayList<>();
+        for (int index = 0; index < appends.getCount(); index++) {
             if (results.getFailure(index) == null && writers.isDuplicate(appends, index)) {
-                target.add(toDuplicate(index));
+                duplicates.add(toDuplicate(index));
             }
         }
-        mayHaveDuplicates = false;
+        duplicates.removeIf(comparisons::containsKey);
+        return duplicates;
     }
 
-    boolean mayHaveDuplicates() {
-        return mayHaveDuplicates;
-    }
-
-    void setComparisons(Map<Duplicate, Outcome<Long>> outcomes) {
+    void addComparisons(List<Duplicate> duplicates, Function<Duplicate, Outcome<Long>> getOutcome) {
+        Map<Duplicate, Outcome<Long>> outcomes = new HashMap<>(comparisons);
+        duplicates.forEach(duplicate -> outcomes.put(duplicate, getOutcome.apply(duplicate)));
         comparisons = outcomes;
     }
 
     @Override
     AppendResults apply(StateMachine machine, long serial) {
+        // Null until an append repeats an earlier one of this command.
+        Map<AppendId, Integer> storedIndexes = null;
         int payloadPosition = 0;
         for (int index = 0; index < appends.getCount(); index++) {
-            if (results.getFailure(index) == null) {
-                applyAppend(machine, index, payloadPosition, serial);
+            if (results.getFailure(index) == null && !tryApplyAppend(machine, index, payloadPosition, serial)) {
+                Duplicate duplicate = toDuplicate(index);
+                Outcome<Long> outcome = comparisons.get(duplicate);
+                if (outcome == null) {
+                    storedIndexes = storedIndexes == null ? indexStoredAppends(index) : storedIndexes;
+                    outcome = compareWithAppend(duplicate, requireNonNull(storedIndexes.get(getAppendId(index))));
+                }
+                applyComparison(machine, index, outcome);
+            }
+            if (storedIndexes != null) {
+                indexIfStored(index, storedIndexes);
             }
             payloadPosition += appends.getLength(index);
         }
@@ -142,54 +160,57 @@ public final class AppendCommand extends Command<AppendResults> {
         return results;
     }
 
-    private void applyAppend(StateMachine machine, int index, int payloadPosition, long serial) {
+    /** Returns false if the append is a duplicate. */
+    private boolean tryApplyAppend(StateMachine machine, int index, int payloadPosition, long serial) {
         try {
             long offset = machine.append(appends, index, payloadPosition, getScope(), serial);
             if (offset == StateMachine.DUPLICATE) {
-                applyDuplicate(machine, index);
-            } else {
-                results.setOffset(index, offset);
+                return false;
             }
+            results.setOffset(index, offset);
         } catch (ContainerException rejection) {
             results.setOutcome(index, toFailure(rejection));
         }
+        return true;
     }
 
-    private void applyDuplicate(StateMachine machine, int index) {
-        Duplicate duplicate = toDuplicate(index);
-        Outcome<Long> outcome = comparisons.get(duplicate);
-        if (outcome == null) {
-            if (duplicates == null) {
-                duplicates = new Duplicates(machine.getDuplicateResolver(), new HashMap<>());
-            }
-            duplicates.byIndex.put(index, duplicate);
-            return;
-        }
+    private void applyComparison(StateMachine machine, int index, Outcome<Long> outcome) {
         results.setOutcome(index, outcome);
-        boolean isMismatch =
-                outcome instanceof Outcome.Failure<Long> failure && failure.code() == ErrorCode.RESEND_MISMATCH;
-        machine.applyComparison(appends, index, !isMismatch);
+        if (!(outcome instanceof Outcome.Failure<Long> failure)) {
+            machine.applyComparison(appends, index, /* isMatch= */ true);
+        } else if (failure.code() != ErrorCode.SEQUENCE_TOO_OLD) {
+            machine.applyComparison(appends, index, /* isMatch= */ false);
+        }
+    }
+
+    private Map<AppendId, Integer> indexStoredAppends(int endIndex) {
+        Map<AppendId, Integer> indexes = new HashMap<>();
+        for (int index = 0; index < endIndex; index++) {
+            indexIfStored(index, indexes);
+        }
+        return indexes;
+    }
+
+    private void indexIfStored(int index, Map<AppendId, Integer> indexes) {
+        if (results.getFailure(index) == null) {
+            indexes.putIfAbsent(getAppendId(index), index);
+        }
+    }
+
+    private Outcome<Long> compareWithAppend(Duplicate duplicate, int originalIndex) {
+        return duplicate.compareWith(results.getOffset(originalIndex), computeFingerprint(originalIndex));
+    }
+
+    private AppendId getAppendId(int index) {
+        return new AppendId(appends.getWriterKey(index), appends.getSequence(index));
+    }
+
+    private long computeFingerprint(int index) {
+        return WriterRow.computeFingerprint(appends.getLength(index), appends.getCrc32c(index));
     }
 
     private Duplicate toDuplicate(int index) {
-        return new Duplicate(
-                appends.getWriterKey(index),
-                appends.getGeneration(index),
-                appends.getSequence(index),
-                WriterRow.computeFingerprint(appends.getLength(index), appends.getCrc32c(index)));
-    }
-
-    @Override
-    protected void onDurable() {
-        if (duplicates == null) {
-            reply();
-            return;
-        }
-        Map<Integer, Duplicate> byIndex = duplicates.byIndex;
-        duplicates.resolver.resolveDuplicates(byIndex.values(), getOutcome -> {
-            byIndex.forEach((index, duplicate) -> results.setOutcome(index, getOutcome.apply(duplicate)));
-            reply();
-        });
+        return new Duplicate(getAppendId(index), appends.getGeneration(index), computeFingerprint(index));
     }
 
     @Override

@@ -2,8 +2,11 @@ package io.epochstore.core.write.command;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.MemoryAccount;
@@ -11,9 +14,10 @@ import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.core.write.commit.GroupCommit;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -31,7 +35,6 @@ public final class CommandProcessor {
     private final EpochContext context;
     private final CommittedState state;
     private final GroupCommit log;
-    private final DuplicateResolver duplicateResolver;
     private final CachedRows rows;
     private final StateMachine machine;
     private final Deque<Command<?>> queue = new ArrayDeque<>();
@@ -67,8 +70,7 @@ public final class CommandProcessor {
                 context.environment().random().nextLong(),
                 rowBudget.openShare(() -> context.executor().execute(this::processQueue)),
                 rules);
-        duplicateResolver = new DuplicateResolver(context, state);
-        machine = new StateMachine(log, duplicateResolver, context.store().containerId(), nameVersions, rows);
+        machine = new StateMachine(log, context.store().containerId(), nameVersions, rows);
     }
 
     /** Takes over an admitted command. */
@@ -96,6 +98,9 @@ public final class CommandProcessor {
         log.announceRequest(serial);
         boolean loadPlanned = rows.hasUnloadedRows();
         command.pinRows(rows, serial);
+        if (queue.size() > 1 && command instanceof AppendCommand append) {
+            append.markQueued();
+        }
         if (!loadPlanned && rows.hasUnloadedRows()) {
             blockedSerials.add(serial);
         }
@@ -125,8 +130,8 @@ public final class CommandProcessor {
                 serial < endSerial && log.hasRoom() && !isLoadingRules && !isComparingResends;
                 serial++) {
             if (queue.element() instanceof AppendCommand append
-                    && append.mayHaveDuplicates()
-                    && tryStartComparison(endSerial - serial)) {
+                    && !append.listUncomparedDuplicates(rows.writers).isEmpty()) {
+                startComparison(endSerial - serial);
                 break;
             }
             if (!rows.rules.tryPrepareCommand(serial)) {
@@ -142,32 +147,33 @@ public final class CommandProcessor {
     }
 
     /**
-     * Compares the resends of the first {@code loadedCount} commands with their originals, or returns false if they have none. No later
-     * append of a writer may apply before that, since it must fail if a resend differs.
+     * Compares the resends of the first {@code loadedCount} commands with their originals. No later append of a writer may apply before
+     * that, since it must fail if a resend differs.
      */
-    private boolean tryStartComparison(long loadedCount) {
-        List<AppendCommand> commands = queue.stream()
-                .limit(loadedCount)
-                .filter(AppendCommand.class::isInstance)
-                .map(AppendCommand.class::cast)
-                .filter(AppendCommand::mayHaveDuplicates)
-                .toList();
-        List<Duplicate> duplicates = new ArrayList<>();
-        commands.forEach(command -> command.collectDuplicates(rows.writers, duplicates));
-        if (duplicates.isEmpty()) {
-            return false;
+    private void startComparison(long loadedCount) {
+        Map<AppendCommand, List<Duplicate>> duplicatesByCommand = new LinkedHashMap<>();
+        for (Command<?> command : Iterables.limit(queue, Math.toIntExact(loadedCount))) {
+            if (command instanceof AppendCommand append) {
+                duplicatesByCommand.put(append, append.listUncomparedDuplicates(rows.writers));
+            }
         }
+        duplicatesByCommand.values().removeIf(List::isEmpty);
+        List<Duplicate> allDuplicates = ImmutableList.copyOf(Iterables.concat(duplicatesByCommand.values()));
+        List<LogHeader> uncommitted = log.listUncommittedHeaders();
         isComparingResends = true;
         long firstSerial = nextSerial - queue.size();
-        duplicateResolver.compareDuplicates(duplicates, outcomes -> {
-            // After takeUnapplied, the commands may belong to another epoch.
-            if (!queue.isEmpty() && nextSerial - queue.size() == firstSerial) {
-                commands.forEach(command -> command.setComparisons(outcomes));
-            }
-            isComparingResends = false;
-            processQueue();
-        });
-        return true;
+        context.startTask(
+                "compare-resends",
+                () -> DuplicateLookup.findOutcomes(state, uncommitted, allDuplicates),
+                getOutcome -> {
+                    // After takeUnapplied, the commands may belong to another epoch.
+                    if (!queue.isEmpty() && nextSerial - queue.size() == firstSerial) {
+                        duplicatesByCommand.forEach(
+                                (command, duplicates) -> command.addComparisons(duplicates, getOutcome));
+                    }
+                    isComparingResends = false;
+                    processQueue();
+                });
     }
 
     /** The task keeps the memory of the loaded rules until the waiting commands have used them. */
@@ -267,7 +273,6 @@ public final class CommandProcessor {
         List<Command<?>> unapplied = takeUnapplied();
         rows.close();
         log.close(refusal);
-        duplicateResolver.close(refusal);
         unapplied.forEach(command -> command.fail(refusal));
     }
 }

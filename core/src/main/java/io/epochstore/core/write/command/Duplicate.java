@@ -1,6 +1,16 @@
 package io.epochstore.core.write.command;
 
+import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 
-/** A retry of the applied append {@code sequence}, sent by {@code generation} of {@code writer}. */
-record Duplicate(WriterKey writer, long generation, long sequence, long fingerprint) {}
+/** A retry of the applied append {@code id}, sent by {@code generation} of its writer. */
+record Duplicate(AppendId id, long generation, long fingerprint) {
+    record AppendId(WriterKey writer, long sequence) {}
+
+    /** Returns the outcome of this retry, given the offset and the fingerprint of its original. */
+    Outcome<Long> compareWith(long originalOffset, long originalFingerprint) {
+        return originalFingerprint == fingerprint
+                ? new Outcome.Success<>(originalOffset)
+                : Command.toFailure(AppendRejections.newResendMismatch(id.writer(), id.sequence(), originalOffset));
+    }
+}

@@ -40,7 +40,6 @@ final class StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
 
     private final GroupCommit log;
-    private final DuplicateResolver duplicateResolver;
     private final int containerId;
     private final NameVersions nameVersions;
     private final CachedRows rows;
@@ -63,23 +62,13 @@ final class StateMachine {
         }
     }
 
-    StateMachine(
-            GroupCommit log,
-            DuplicateResolver duplicateResolver,
-            int containerId,
-            NameVersions nameVersions,
-            CachedRows rows) {
+    StateMachine(GroupCommit log, int containerId, NameVersions nameVersions, CachedRows rows) {
         this.log = log;
-        this.duplicateResolver = duplicateResolver;
         this.containerId = containerId;
         this.nameVersions = nameVersions;
         this.rows = rows;
         this.writers = rows.writers;
         this.attributes = new AttributeMachine(log, rows);
-    }
-
-    DuplicateResolver getDuplicateResolver() {
-        return duplicateResolver;
     }
 
     AttributeMachine getAttributes() {
@@ -182,6 +171,10 @@ final class StateMachine {
         if (openToken != 0 && openToken == writers.getOpenToken(writer)) {
             return writers.describeWriter(writer);
         }
+        // Kafka's writer has a fixed id, and resumes from the segment's content.
+        if (writers.isSequenceUnproved(writer) && !scope.equals(NameScope.KAFKA)) {
+            throw newUnprovedSequence(key, writer);
+        }
         if (writers.getLastSequence(writer) < opening.minLastSequence()) {
             throw new ContainerException(
                     ErrorCode.SEQUENCE_GAP,
@@ -250,13 +243,16 @@ final class StateMachine {
         if (sequence <= lastSequence) {
             return DUPLICATE;
         }
+        if (writers.isSequenceUnproved(writer)) {
+            throw newUnprovedSequence(appends.getWriterKey(index), writer);
+        }
         if (sequence != lastSequence + 1) {
             throw newRejection(
                     ErrorCode.SEQUENCE_GAP, appends, index, "the last applied sequence is " + lastSequence, 0);
         }
         long mismatchedSequence = writers.getMismatchedSequence(writer, appends.getAcknowledgedSequence(index));
         if (mismatchedSequence != 0) {
-            String reason = "the resend of sequence %d differed from the stored append".formatted(mismatchedSequence);
+            String reason = "the resend of sequence %d has not matched the stored append".formatted(mismatchedSequence);
             throw newRejection(ErrorCode.SEQUENCE_GAP, appends, index, reason, 0);
         }
         rows.segments.checkWritable(segment, appends.getSegmentId(index), scope);
@@ -286,7 +282,14 @@ final class StateMachine {
 
     /** Records the comparison of the duplicate at {@code index} with its original. */
     void applyComparison(AppendColumns appends, int index, boolean isMatch) {
-        writers.applyComparison(appends, index, isMatch);
+        writers.applyComparison(appends, index, isMatch).ifPresent(log::addOperation);
+    }
+
+    private ContainerException newUnprovedSequence(WriterKey key, int writer) {
+        return new ContainerException(
+                ErrorCode.DATA_CORRUPTED,
+                "a repair could not prove that sequence %d is the last stored one of writer %s; resume from the segment's content, with another writer id or after RemoveWriter with generation %d"
+                        .formatted(writers.getLastSequence(writer), key.writerId(), writers.getGeneration(writer)));
     }
 
     private void checkGeneration(AppendColumns appends, int index, int writer) {

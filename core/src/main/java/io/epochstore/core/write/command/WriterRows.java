@@ -6,7 +6,10 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.state.segment.WriterState;
+import java.math.BigInteger;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +23,18 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
     private static final int DIGEST = 2;
     private static final int OPEN_TOKEN = 3;
 
+    private static final int EMPTY_BITS_BYTES = 64;
     private static final int RETRYABLE_COUNT_BITS =
             Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_UNACKNOWLEDGED_APPENDS);
 
-    /**
-     * @param omittedCount how many of the writer's first appends its digest omits
-     * @param mismatchedSequence the sequence of a resend of this generation that differed from the stored append. It is not stored,
-     *     so a takeover or the eviction of the row resets it
-     */
-    private record RareFields(long omittedCount, long mismatchedSequence) {
-        static final RareFields NONE = new RareFields(0, 0);
+    /** {@code omittedCount} is how many of the writer's first appends its digest omits. The others are those of {@link WriterRow}. */
+    private record RareFields(long omittedCount, BigInteger mismatchBits, boolean isSequenceUnproved) {
+        static final RareFields NONE = new RareFields(0, BigInteger.ZERO, /* isSequenceUnproved= */ false);
+
+        @Nullable
+        RareFields toAttachment() {
+            return equals(NONE) ? null : this;
+        }
     }
 
     WriterRows(int maxRowCount, long hashSeed) {
@@ -59,25 +64,50 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
                 && appends.getGeneration(index) == getGeneration(row);
     }
 
-    /** Returns the first sequence whose resend differed, unless the client has processed its result, or 0. */
+    /** Returns the last sequence whose resend has not matched, unless the client has processed its result, or 0. */
     long getMismatchedSequence(int row, long acknowledgedSequence) {
-        long sequence = getRareFields(row).mismatchedSequence();
+        BigInteger bits = getRareFields(row).mismatchBits();
+        long sequence = bits.signum() == 0 ? 0 : getLastSequence(row) - bits.getLowestSetBit();
         return sequence > acknowledgedSequence ? sequence : 0;
     }
 
-    /** Records the comparison of a resend with its original. */
-    void applyComparison(AppendColumns appends, int index, boolean isMatch) {
-        int row = findWriter(appends, index);
-        long sequence = appends.getSequence(index);
-        long knownSequence = getMismatchedSequence(row, appends.getAcknowledgedSequence(index));
-        if (isMatch ? sequence == knownSequence : knownSequence == 0 || sequence < knownSequence) {
-            setMismatchedSequence(row, isMatch ? 0 : sequence);
-        }
+    boolean isSequenceUnproved(int row) {
+        return getRareFields(row).isSequenceUnproved();
     }
 
-    private void setMismatchedSequence(int row, long sequence) {
-        var fields = new RareFields(getRareFields(row).omittedCount(), sequence);
-        setAttachment(row, fields.equals(RareFields.NONE) ? null : fields);
+    /** Records the comparison of a resend with its original, and returns the operation that makes a change durable. */
+    Optional<LogOperation> applyComparison(AppendColumns appends, int index, boolean isMatch) {
+        int row = findWriter(appends, index);
+        WriterKey key = appends.getWriterKey(index);
+        var change = new LogOperation.SetMismatch(
+                key.segmentId(),
+                key.writerId(),
+                getGeneration(row),
+                getLastSequence(row),
+                appends.getSequence(index),
+                !isMatch);
+        RareFields fields = getRareFields(row);
+        if (fields.mismatchBits().testBit(change.getBitIndex()) == change.isMismatch()) {
+            return Optional.empty();
+        }
+        setAttachment(
+                row,
+                new RareFields(
+                                fields.omittedCount(),
+                                fields.mismatchBits().flipBit(change.getBitIndex()),
+                                fields.isSequenceUnproved())
+                        .toAttachment());
+        return Optional.of(change);
+    }
+
+    private void clearRefusals(int row) {
+        if (getAttachment(row) instanceof RareFields fields
+                && (fields.mismatchBits().signum() != 0 || fields.isSequenceUnproved())) {
+            setAttachment(
+                    row,
+                    new RareFields(fields.omittedCount(), BigInteger.ZERO, /* isSequenceUnproved= */ false)
+                            .toAttachment());
+        }
     }
 
     private RareFields getRareFields(int row) {
@@ -118,11 +148,12 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
         }
         setValue(row, GENERATION, open.generation());
         setValue(row, OPEN_TOKEN, open.openToken());
-        setMismatchedSequence(row, 0);
+        clearRefusals(row);
     }
 
     void applyAppend(int row, AppendColumns appends, int index) {
         long sequence = appends.getSequence(index);
+        clearRefusals(row);
         setSequences(
                 row,
                 sequence,
@@ -153,11 +184,15 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
         setValue(row, DIGEST, writer.getDigest().value());
         setValue(row, OPEN_TOKEN, writer.getOpenToken());
         long omittedCount = writer.getLastSequence() - writer.getDigest().appendCount();
-        return omittedCount == 0 ? null : new RareFields(omittedCount, 0);
+        return new RareFields(omittedCount, writer.getMismatchBits(), writer.isSequenceUnproved()).toAttachment();
     }
 
     @Override
     int estimateAttachmentBytes(@Nullable Object attachment) {
-        return attachment == null ? 0 : 3 * Long.BYTES;
+        if (!(attachment instanceof RareFields fields)) {
+            return 0;
+        }
+        int bitCount = fields.mismatchBits().bitLength();
+        return 4 * Long.BYTES + (bitCount == 0 ? 0 : EMPTY_BITS_BYTES + bitCount / Byte.SIZE);
     }
 }

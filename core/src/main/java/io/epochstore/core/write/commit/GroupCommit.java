@@ -1,5 +1,7 @@
 package io.epochstore.core.write.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -11,6 +13,7 @@ import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
+import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
@@ -82,6 +85,11 @@ public final class GroupCommit implements EpochLog.Source {
     /** The requests that the commit of one log chunk answers. */
     private static final class Group {
         final List<PendingRequest<?>> requests = new ArrayList<>();
+
+        /** Null while the group is open. */
+        @Nullable
+        LogHeader header;
+
         long firstSerial;
         long chargedBytes;
         long payloadBytes;
@@ -133,6 +141,16 @@ public final class GroupCommit implements EpochLog.Source {
     /** Returns the log slot that an operation added now will have. */
     public LogKey getOpenSlot() {
         return writer.getNextSlot();
+    }
+
+    /** Returns the operations that are applied but not committed, in log order. The open chunk's header has no valid time or positions. */
+    public List<LogHeader> listUncommittedHeaders() {
+        List<LogHeader> headers = new ArrayList<>();
+        inFlight.forEach(group -> headers.add(requireNonNull(group.header)));
+        if (hasOpenChunk()) {
+            headers.add(openBatch.previewHeader(getOpenSlot()));
+        }
+        return headers;
     }
 
     public EpochLog getEpochLog() {
@@ -216,7 +234,7 @@ public final class GroupCommit implements EpochLog.Source {
                 return;
             }
             if (committedOffset >= requiredOffset) {
-                request.onDurable();
+                request.reply();
             } else {
                 inFlight.getLast().requests.add(request);
             }
@@ -298,6 +316,7 @@ public final class GroupCommit implements EpochLog.Source {
         open.writeNanos = context.environment().clock().nanoTime();
         LogChunk chunk = openBatch.assembleChunk(
                 context.store().clusterId(), slot, committedOffset, commitTimeMillis.getAsLong(), context.allocator());
+        open.header = chunk.header();
         inFlight.addLast(takeOpenGroup());
         inFlight.getLast().requests.forEach(PendingRequest::releasePayloads);
         return chunk;
@@ -361,7 +380,7 @@ public final class GroupCommit implements EpochLog.Source {
         state.appendChunk(chunk);
         confirmer.recordCommittedSlot(content.header().key().offset());
         account.releaseAtCommit(requestBytes);
-        group.requests.forEach(PendingRequest::onDurable);
+        group.requests.forEach(PendingRequest::reply);
         listener.onCommitted(chunk, latencyNanos);
         if (drained != null && inFlight.isEmpty()) {
             drained.complete(null);

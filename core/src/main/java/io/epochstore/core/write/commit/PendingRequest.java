@@ -64,11 +64,6 @@ public abstract class PendingRequest<T> {
     /** Returns borrowed request buffers. Idempotent. */
     protected void releasePayloads() {}
 
-    /** Reports that everything on which the outcome depends has committed. An override takes over the duty to reply. */
-    protected void onDurable() {
-        reply();
-    }
-
     /** Keeps {@code newOutcome} for {@link #reply}. */
     protected final void setOutcome(Outcome<T> newOutcome) {
         outcome = newOutcome;
@@ -80,8 +75,8 @@ public abstract class PendingRequest<T> {
         chargedBytes -= bytes;
     }
 
-    /** Answers with the kept outcome. */
-    protected final void reply() {
+    /** Answers with the kept outcome, once everything on which it depends has committed. */
+    final void reply() {
         releaseResources();
         try {
             future.complete(requireNonNull(outcome).getOrThrow());

@@ -13,6 +13,7 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.simulator.StoreRequest;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -83,7 +84,9 @@ class MetadataBenchmark {
                         1L << 40,
                         ImmutableLongArray.of(1L << 39),
                         ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1)),
-                        new AppendDigest(checkpoint, -1)));
+                        new AppendDigest(checkpoint, -1),
+                        /* mismatchBits= */ BigInteger.ZERO,
+                        /* isSequenceUnproved= */ false));
             }
             for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
                 addPackedExtent(

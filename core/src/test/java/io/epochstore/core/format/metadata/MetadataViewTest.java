@@ -11,6 +11,7 @@ import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.format.table.TableSettings;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -53,7 +54,9 @@ class MetadataViewTest {
                 number + 9,
                 ImmutableLongArray.of(number, number + 4),
                 ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1)),
-                new AppendDigest(2, bits));
+                new AppendDigest(2, bits),
+                /* mismatchBits= */ BigInteger.ZERO,
+                /* isSequenceUnproved= */ false);
         var packKey = new PackKey(CONTAINER_ID, number, 5);
         var extent = new ExtentRow(
                 number,

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The lookup of a duplicate's original offset, which follows the commit of its batch. */
+/** The comparison of a duplicate with its original, which precedes all later commands. */
 class DuplicateAppendTest {
     private static final ContainerConfig NO_BLOCK_CACHE = ContainerConfig.DEFAULT.withMemory(
             new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20, 1 << 24));
@@ -43,7 +43,7 @@ class DuplicateAppendTest {
     }
 
     @Test
-    void stopDuringLookupRefusesOnlyTheDuplicate() {
+    void duplicateOfAnUncommittedAppendNeedsNoTable() {
         runScenario(NO_BLOCK_CACHE, cluster -> {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
@@ -60,8 +60,8 @@ class DuplicateAppendTest {
 
             assertThat(cluster.await(outcomes))
                     .map(DuplicateAppendTest::getOffsetOrErrorCode)
-                    .containsExactly(3L, ErrorCode.NOT_OWNER);
-            cluster.assertFailure(ErrorCode.NOT_OWNER, duplicate);
+                    .containsExactly(3L, 3L);
+            assertThat(cluster.await(duplicate)).isEqualTo(1);
             release.complete(null);
             assertThat(cluster.append(cluster.openContainer("b"), writer.newAppend(2, "bb")))
                     .isEqualTo(1);
@@ -70,13 +70,13 @@ class DuplicateAppendTest {
 
     @ParameterizedTest
     @EnumSource(names = {"SEQUENCE_TOO_OLD", "WRITER_FENCED", "SEGMENT_NOT_FOUND"})
-    void duplicateIsRefusedIfLaterRequestDropsItsOffsetBeforeTheLookup(ErrorCode expectedCode) {
+    void duplicateKeepsItsOffsetIfALaterRequestDropsItBeforeTheReply(ErrorCode laterCode) {
         runScenario(NO_BLOCK_CACHE, cluster -> {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
             var release = new CompletableFuture<Void>();
             CompletableFuture<Long> duplicate = resendBeforeTheCommit(cluster, container, writer, release);
-            switch (expectedCode) {
+            switch (laterCode) {
                 case WRITER_FENCED -> cluster.openWriter(container, writer.segmentId(), writer.writerId());
                 case SEGMENT_NOT_FOUND -> cluster.await(container.deleteSegment(writer.segmentId()));
                 default -> cluster.append(container, writer.newAppend(3, 2, Append.ANY_OFFSET, "ccc"));
@@ -86,7 +86,8 @@ class DuplicateAppendTest {
             assertThat(duplicate).isNotDone();
 
             release.complete(null);
-            cluster.assertFailure(expectedCode, duplicate);
+            assertThat(cluster.await(duplicate)).isEqualTo(1);
+            cluster.assertFailure(laterCode, cluster.startAppend(container, writer.newAppend(2, "bb")));
         });
     }
 

@@ -7,6 +7,7 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
@@ -18,9 +19,9 @@ import io.epochstore.core.api.PrefixSession;
 import io.epochstore.core.api.PrefixStart;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
+import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.history.IdRenewal;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
@@ -455,23 +456,95 @@ class PrefixTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void consumerLearnsOfASegmentWhoseGracePeriodEndedWhileItWasDisconnected(boolean afterTakeover) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            List<Consumer> affected = connectBriefly(cluster, first, "", "t", "t/", "t/m", "t/missed");
+            List<Consumer> unaffected = connectBriefly(cluster, first, "u", "t/n", "t/missed/");
+            Container owner = afterTakeover ? cluster.openContainer("b") : first;
+            createAndCollect(cluster, owner, "t/missed", "ab");
+
+            for (Consumer consumer : affected) {
+                assertThat(consumer.connect(owner).receive())
+                        .containsExactly(": from 0", ": REMOVED 0 SEGMENT_NOT_FOUND");
+                consumer.disconnect();
+            }
+            for (Consumer consumer : Iterables.concat(affected, unaffected)) {
+                assertThat(consumer.connect(owner).receive()).isEmpty();
+            }
+        });
+    }
+
     @Test
-    void consumerLearnsOfASegmentWhoseGracePeriodEndedWhileItWasDisconnected() {
+    void collectedSegmentIsNotReportedIfItWasDeliveredEmptyEarlierOrOutsideTheScope() {
         runScenario(cluster -> {
             Container owner = cluster.openContainer("a");
-            var consumer = new Consumer(cluster, "t/").connect(owner);
-            consumer.receive();
+            Container restricted = owner.withScope(new NameScope(List.of(""), /* includesInternal= */ false));
+            createAndCollect(cluster, owner, "kafka/earlier", "ab");
+            var consumer = new Consumer(cluster, "kafka").connect(restricted);
+            assertThat(consumer.receive()).isEmpty();
+            createAndCollect(cluster, owner, "kafka/delivered", "ab");
+            assertThat(consumer.receive()).contains("kafka/delivered: from 0");
             consumer.disconnect();
+            createAndCollect(cluster, owner, NameScope.INTERNAL_PREFIX + "1", "ab");
             cluster.await(owner.deleteSegment(
-                    createWithText(cluster, owner, "t/missed", "ab").segmentId()));
+                    cluster.createSegment(owner, "kafka/empty").segmentId()));
             cluster.await(owner.collectNow());
 
-            List<String> events = consumer.connect(owner).receive();
-
-            KnownBug.expectFailure(
-                    "bug-prefix-consumer-misses-collected-segment",
-                    () -> assertThat(events).isNotEmpty());
+            assertThat(consumer.connect(restricted).receive()).isEmpty();
         });
+    }
+
+    /** An owner of format 10 or earlier has issued the mark. */
+    @Test
+    void consumerWhosePrefixIsNotWatchedLearnsOfACollectedSegment() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            var consumer = new Consumer(cluster, "t/");
+            consumer.discoveryMark = cluster.createSegment(owner, "other").segmentId() + 1;
+            createAndCollect(cluster, owner, "t/missed", "ab");
+
+            assertThat(consumer.connect(owner).receive()).contains(": REMOVED 0 SEGMENT_NOT_FOUND");
+        });
+    }
+
+    @Test
+    void consumerLearnsOfACollectedSegmentAfterARepairHasLostItsRecord() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container owner = cluster.openContainer("a");
+            Consumer consumer = connectBriefly(cluster, owner, "t/").getFirst();
+            List<String> earlierKeys = cluster.findKeys("/table/");
+            createAndCollect(cluster, owner, "t/missed", "ab");
+            owner.close();
+            cluster.findKeys("/table/").stream()
+                    .filter(key -> !earlierKeys.contains(key))
+                    .forEach(cluster.getObjects()::remove);
+            cluster.repairContainer(buckets);
+            Container repaired = cluster.openContainer("b");
+
+            assertThat(consumer.connect(repaired).receive()).contains(": REMOVED 0 SEGMENT_NOT_FOUND");
+            consumer.disconnect();
+            assertThat(consumer.connect(repaired).receive()).isEmpty();
+        });
+    }
+
+    private static List<Consumer> connectBriefly(TestCluster cluster, Container owner, String... prefixes) {
+        List<Consumer> consumers = new ArrayList<>();
+        for (String prefix : prefixes) {
+            consumers.add(new Consumer(cluster, prefix).connect(owner));
+            assertThat(consumers.getLast().receive()).isEmpty();
+            consumers.getLast().disconnect();
+        }
+        return consumers;
+    }
+
+    private static void createAndCollect(TestCluster cluster, Container owner, String name, String text) {
+        cluster.await(
+                owner.deleteSegment(createWithText(cluster, owner, name, text).segmentId()));
+        cluster.await(owner.collectNow());
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.epochstore.core.container;
 
 import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.AppendDigest;
@@ -20,6 +22,7 @@ import io.epochstore.core.api.SegmentImports.Metadata;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,6 +201,63 @@ class SegmentImportTest {
 
             assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
             assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The original has one append. The repair copies the extent that ends at 4 from a damaged pack, or finds it without a row. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retentionSplitsNoAppendOfTheOriginalAfterARepair(boolean losesRows) {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container container = cluster.openContainer("a");
+            Writer writer = beginCopy(cluster, container);
+            var origin = new Attribute(new AttributeKey(-4, TOKEN), AttributeValue.ofLongs(8), Attribute.NEVER_EXPIRES);
+            cluster.await(container
+                    .getImports()
+                    .importMetadata(writer.segmentId(), TOKEN, new Metadata(List.of(origin), 0, List.of())));
+            cluster.await(container.checkpointNow());
+            List<String> earlierKeys = cluster.findKeys("/table/");
+            cluster.append(container, cluster.createSegment(container, "other").newAppend(1, "damaged"));
+            appendExtents(cluster, container, writer, 2);
+            if (!losesRows) {
+                finishCopy(cluster, container, writer, List.of(new CommitTime(8, 1)), RetentionPolicy.KEEP_ALL);
+                cluster.await(container.checkpointNow());
+            }
+            container.close();
+            // The upload of a table merge may be in flight.
+            cluster.sleepMillis(1000);
+            if (losesRows) {
+                cluster.getObjects().keySet().removeIf(key -> key.contains("/table/") && !earlierKeys.contains(key));
+            } else {
+                byte[] pack = requireNonNull(
+                        cluster.getObjects().get(cluster.findKeys("/pack/").getFirst()));
+                pack[new String(pack, ISO_8859_1).indexOf("damaged")] ^= 1;
+            }
+            cluster.repairContainer(buckets);
+            cluster.reopenSuspendedSegments(buckets);
+            if (losesRows) {
+                cluster.adoptLostAndFound(buckets);
+                cluster.reopenSuspendedSegments(buckets);
+            }
+            cluster.releaseRepairPin(buckets);
+            Container repaired = cluster.openContainer("b");
+            long segmentId = cluster.await(repaired.getSegmentInfo("copy")).segmentId();
+
+            var policy = new RetentionPolicy(0, 3);
+            cluster.await(
+                    losesRows
+                            ? repaired.getImports().finishImport(segmentId, TOKEN, /* seal= */ false, policy)
+                            : repaired.setRetention(segmentId, policy));
+            cluster.sleepMillis(60_000);
+
+            assertThat(cluster.await(repaired.getSegmentInfo(segmentId)))
+                    .returns(0L, SegmentInfo::startOffset)
+                    .returns(8L, SegmentInfo::length);
+            appendExtents(cluster, repaired, cluster.openWriter(repaired, segmentId, new UUID(0, 9)), 2);
+            cluster.sleepMillis(60_000);
+            assertThat(cluster.await(repaired.getSegmentInfo(segmentId)).startOffset())
+                    .isEqualTo(12);
         });
     }
 

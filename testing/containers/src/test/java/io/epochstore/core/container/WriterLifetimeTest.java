@@ -11,13 +11,17 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.knownbug.KnownBug;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterLifetimeTest {
@@ -92,21 +96,128 @@ class WriterLifetimeTest {
         });
     }
 
-    @Test
-    void appendBehindAMismatchedResendIsNotStoredByTheNextOwner() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendBehindAMismatchedResendIsNotStoredByTheNextOwner(boolean checkpointed) {
         runScenario(cluster -> {
             Container first = cluster.openContainer("a");
             Writer writer = cluster.createSegment(first, "truck");
             cluster.append(first, writer.newAppend(1, "one"));
             cluster.assertFailure(ErrorCode.RESEND_MISMATCH, cluster.startAppend(first, writer.newAppend(1, "other")));
+            if (checkpointed) {
+                cluster.await(first.checkpointNow());
+            }
 
             Container second = cluster.openContainer("b");
-            cluster.await(second.append(List.of(writer.newAppend(2, "two")), () -> {}));
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(second, writer.newAppend(2, "two")));
+            assertThat(cluster.readAll(second, writer)).isEqualTo("one");
 
-            String stored = cluster.readAll(second, writer);
-            KnownBug.expectFailure(
-                    "bug-mismatch-refusal-ends-at-takeover",
-                    () -> assertThat(stored).isEqualTo("one"));
+            assertThat(cluster.append(second, writer.newAppend(1, "one"))).isZero();
+            if (checkpointed) {
+                cluster.await(second.checkpointNow());
+            }
+            assertThat(cluster.append(cluster.openContainer("c"), writer.newAppend(2, "two")))
+                    .isEqualTo(3);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void appendBehindAMismatchedResendIsNotStoredAfterAnotherResendHasMatched(
+            int matchedSequence, boolean checkpointed) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "a"));
+            cluster.append(first, writer.newAppend(2, "a"));
+            cluster.assertFailure(ErrorCode.RESEND_MISMATCH, cluster.startAppend(first, writer.newAppend(1, "x")));
+            cluster.assertFailure(ErrorCode.RESEND_MISMATCH, cluster.startAppend(first, writer.newAppend(2, "x")));
+            if (checkpointed) {
+                cluster.await(first.checkpointNow());
+            }
+            cluster.append(first, writer.newAppend(matchedSequence, "a"));
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(first, writer.newAppend(3, "b")));
+
+            Container second = cluster.openContainer("b");
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(second, writer.newAppend(3, "b")));
+            cluster.append(second, writer.newAppend(3 - matchedSequence, "a"));
+            assertThat(cluster.append(second, writer.newAppend(3, "b"))).isEqualTo(2);
+            assertThat(cluster.append(cluster.openContainer("c"), writer.newAppend(4, "b")))
+                    .isEqualTo(3);
+        });
+    }
+
+    @Test
+    void appendBehindAMismatchedResendIsNotStoredAfterAnEviction() {
+        runScenario(TestConfigs.WITHOUT_CACHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.assertFailure(
+                    ErrorCode.RESEND_MISMATCH, cluster.startAppend(container, writer.newAppend(1, "other")));
+            for (int index = 0; index < 40; index++) {
+                cluster.append(
+                        container,
+                        cluster.createSegment(container, "other-" + index).newAppend(1, "a"));
+            }
+
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(container, writer.newAppend(2, "two")));
+        });
+    }
+
+    /** The original is in the same request, in an earlier one that is queued or applied, or in a log chunk that is being written. */
+    @ParameterizedTest
+    @CsvSource({"same, false", "same, true", "earlier, false", "earlier, true", "written, false", "written, true"})
+    void appendBehindAMismatchedResendOfAnUncommittedAppendIsNotStored(String originalRequest, boolean afterTakeover) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            Container container = afterTakeover ? cluster.openContainer("b") : first;
+            CompletableFuture<Void> release = cluster.holdCreates(afterTakeover ? "b" : "a", "/log/");
+            List<Append> appends = new ArrayList<>(
+                    List.of(writer.newAppend(1, "one"), writer.newAppend(1, "other"), writer.newAppend(2, "two")));
+            if (originalRequest.equals("same")) {
+                appends.addFirst(writer.newAppend(1, "one"));
+            } else {
+                var _ = cluster.startAppend(container, writer.newAppend(1, "one"));
+            }
+            if (originalRequest.equals("written")) {
+                cluster.sleepMillis(1000);
+            }
+
+            var outcomes = container.append(appends, () -> {});
+            cluster.sleepMillis(1000);
+            release.complete(null);
+
+            assertThat(cluster.await(outcomes))
+                    .<Object>map(outcome ->
+                            outcome instanceof Outcome.Failure<Long> failure ? failure.code() : outcome.getOrThrow())
+                    .endsWith(0L, ErrorCode.RESEND_MISMATCH, ErrorCode.SEQUENCE_GAP);
+            assertThat(cluster.readAll(container, writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void appendBehindAResendOfAnUnreadableAppendIsNotStored() {
+        runScenario(TestConfigs.WITHOUT_CACHES.withCommit(ContainerConfig.DEFAULT.commit()), cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.await(container.checkpointNow());
+            cluster.injectFault(
+                    request -> request.key().contains("/table/") && request.operation() == StoreRequest.Operation.READ,
+                    new StoreFault.ReportAbsent());
+
+            List<Outcome<Long>> outcomes = cluster.await(
+                    container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {}));
+            cluster.clearFaults();
+
+            assertThat(outcomes)
+                    .extracting(outcome -> outcome instanceof Outcome.Failure<Long> failure ? failure.code() : null)
+                    .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.SEQUENCE_GAP);
+            assertThat(cluster.await(container.append(
+                            List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
+                    .containsExactly(new Outcome.Success<>(0L), new Outcome.Success<>(3L));
         });
     }
 

@@ -29,11 +29,17 @@ final class PrefixesSkipNothing implements Invariant {
 
     private void checkSegment(History segment) {
         long offset = UNDISCOVERED;
+        boolean isCollected = false;
         for (History.Event event : segment.getEvents(History.Event.class)) {
             switch (event) {
                 case PrefixDiscovered discovered -> {
                     require(offset == UNDISCOVERED, "%s repeats a discovery", discovered);
-                    require(discovered.discovery().name().startsWith(discovered.prefix()), "%s mismatches", discovered);
+                    String name = discovered.discovery().name();
+                    isCollected = name.isEmpty();
+                    require(
+                            isCollected ? discovered.isLater() : name.startsWith(discovered.prefix()),
+                            "%s mismatches",
+                            discovered);
                     offset = discovered.discovery().offset();
                     require(
                             offset == 0 || (!discovered.isLater() && isTruncated(segment, offset)),
@@ -41,6 +47,7 @@ final class PrefixesSkipNothing implements Invariant {
                             discovered);
                 }
                 case PrefixReceived received -> {
+                    require(!isCollected, "%s is for a segment without a name", received);
                     require(received.offset() == offset, "%s does not continue at offset %s", received, offset);
                     offset += received.length();
                 }
