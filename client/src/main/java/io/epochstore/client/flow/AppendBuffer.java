@@ -39,6 +39,7 @@ public final class AppendBuffer {
     private final long capacityBytes;
     private final Duration requestTimeout;
     private final LongSupplier nanoClock;
+    private final BurstAllowance burstAllowance = new BurstAllowance();
     private final Map<Integer, ContainerShare> containers = new HashMap<>();
     private final Set<ContainerShare> containersWithWaiters = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -57,7 +58,7 @@ public final class AppendBuffer {
 
     public synchronized Account openAccount(int containerId) {
         return new Account(containers.computeIfAbsent(
-                containerId, id -> new ContainerShare(new BacklogLimit(requestTimeout, nanoClock))));
+                containerId, id -> new ContainerShare(new BacklogLimit(requestTimeout, nanoClock, burstAllowance))));
     }
 
     /** Reserves memory if it is available and the buffer is open, for a caller that cannot wait. */
@@ -181,6 +182,7 @@ public final class AppendBuffer {
         writer.container.holderCount += Long.signum(writer.heldBytes + deltaBytes) - Long.signum(writer.heldBytes);
         writer.heldBytes += deltaBytes;
         writer.container.heldBytes += deltaBytes;
+        writer.container.backlogLimit.recordBacklog(writer.container.heldBytes);
         usedBytes += deltaBytes;
     }
 
