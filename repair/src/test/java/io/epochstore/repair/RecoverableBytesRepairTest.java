@@ -100,6 +100,30 @@ class RecoverableBytesRepairTest {
         });
     }
 
+    /** This repair loses no operation, so only its pin pauses retention. */
+    @Test
+    void retentionWaitsForTheReleaseOfAnyRepair() {
+        RepairCluster.runScenario(1, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            String lostKey = fixture.getFirstChunkKey();
+            long segmentId = cluster.await(fixture.owner.container().createSegment("expiring", new RetentionPolicy(300_000, 0), 0))
+                    .segmentId();
+            fixture.appendWithNewWriter(segmentId, "bbb");
+            fixture.collectGarbage();
+            fixture.damageObject(lostKey, InjectedDamage.Kind.DELETE);
+            fixture.repairOnce();
+            cluster.sleepMillis(600_000);
+            assertThat(cluster.await(fixture.owner.container().getSegmentInfo(segmentId)).startOffset()).isZero();
+
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
+            cluster.sleepMillis(600_000);
+
+            assertThat(cluster.await(fixture.owner.container().getSegmentInfo(segmentId)).startOffset()).isEqualTo(3);
+        });
+    }
+
     @Test
     void segmentThatFollowsALostHoldIsNotTruncated() {
         RepairCluster.runScenario(1, cluster -> {
