@@ -108,19 +108,24 @@ class RecoverableBytesRepairTest {
             fixture.appendText("aaa");
             fixture.collectGarbage();
             String lostKey = fixture.getFirstChunkKey();
-            long segmentId = cluster.await(fixture.owner.container().createSegment("expiring", new RetentionPolicy(300_000, 0), 0))
+            long segmentId = cluster.await(
+                            fixture.owner.container().createSegment("expiring", new RetentionPolicy(300_000, 0), 0))
                     .segmentId();
             fixture.appendWithNewWriter(segmentId, "bbb");
             fixture.collectGarbage();
             fixture.damageObject(lostKey, InjectedDamage.Kind.DELETE);
             fixture.repairOnce();
             cluster.sleepMillis(600_000);
-            assertThat(cluster.await(fixture.owner.container().getSegmentInfo(segmentId)).startOffset()).isZero();
+            assertThat(cluster.await(fixture.owner.container().getSegmentInfo(segmentId))
+                            .startOffset())
+                    .isZero();
 
             fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
             cluster.sleepMillis(600_000);
 
-            assertThat(cluster.await(fixture.owner.container().getSegmentInfo(segmentId)).startOffset()).isEqualTo(3);
+            assertThat(cluster.await(fixture.owner.container().getSegmentInfo(segmentId))
+                            .startOffset())
+                    .isEqualTo(3);
         });
     }
 

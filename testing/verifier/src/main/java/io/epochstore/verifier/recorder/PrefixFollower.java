@@ -66,6 +66,17 @@ final class PrefixFollower {
         position = PrefixPosition.atStart(prefix, client.getContainerCount()).toByteArray();
     }
 
+    /** Starts the position before the first segment exists, so that every segment must be delivered from offset 0. */
+    void startPosition() {
+        var listener = new Listener();
+        listener.discardLaterBatches();
+        try (PrefixSubscription subscription =
+                client.subscribePrefix(PrefixPosition.fromByteArray(position), listener)) {
+            subscription.whenStarted().join();
+            position = subscription.getPosition().toByteArray();
+        }
+    }
+
     void followPrefix(Duration duration) throws InterruptedException {
         followUntil(duration, () -> false);
     }
@@ -145,16 +156,7 @@ final class PrefixFollower {
 
         @Override
         public void onDiscovered(PrefixSegment segment, long offset) {
-            batch.add(() -> {
-                if (offset > 0) {
-                    recordCall(
-                            segment.segmentId(),
-                            0,
-                            offset,
-                            new Result.Refused(ErrorReason.OFFSET_TRUNCATED, "discovered"));
-                }
-                restartRange(segment.segmentId(), offset);
-            });
+            batch.add(() -> restartRange(segment.segmentId(), offset));
         }
 
         @Override

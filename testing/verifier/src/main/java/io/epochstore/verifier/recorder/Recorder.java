@@ -93,21 +93,26 @@ public final class Recorder implements AutoCloseable {
             throws InterruptedException, ExecutionException {
         checkArgument(segmentCount > 0, "segmentCount %s is not positive", segmentCount);
         try (var recorder = new Recorder(addresses, history, seed)) {
-            for (int index = 0; index < segmentCount; index++) {
-                recorder.startWorkers(
-                        recorder.prefix + index, SegmentRole.values()[index % SegmentRole.values().length]);
-            }
             if (features == Features.NONE) {
+                recorder.startSegmentWorkers(segmentCount);
                 foreground.run();
             } else {
-                recorder.recordFeaturesDuring(foreground, features == Features.ALL);
+                recorder.recordFeaturesDuring(segmentCount, features == Features.ALL, foreground);
             }
         }
     }
 
-    private void recordFeaturesDuring(TaskGroup.Task foreground, boolean hasGracePeriod)
+    private void startSegmentWorkers(int segmentCount) {
+        for (int index = 0; index < segmentCount; index++) {
+            startWorkers(prefix + index, SegmentRole.values()[index % SegmentRole.values().length]);
+        }
+    }
+
+    private void recordFeaturesDuring(int segmentCount, boolean hasGracePeriod, TaskGroup.Task foreground)
             throws InterruptedException, ExecutionException {
         var follower = new PrefixFollower(clients.getFirst().getClient(), history, prefix);
+        follower.startPosition();
+        startSegmentWorkers(segmentCount);
         startLoop("prefix", 6000, random -> follower.followPrefix(Duration.ofMillis(random.nextInt(8000))));
         var protection = new ProtectionWorkload(clients, payloads, hasGracePeriod);
         for (int index = 0; index < PROTECTION_WORKER_COUNT; index++) {
