@@ -7,6 +7,7 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.http.UploadCancellation;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
@@ -44,6 +45,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
 
     /** A small read costs a saturated machine as much as a transfer of this size. */
     private static final long MIN_READ_COST_BYTES = 64 << 10;
+
+    /** A socket accepts a smaller body at once. */
+    private static final long MIN_ABORTED_BYTES = 256 << 10;
 
     final StoreSession session;
     final RequestTag tag;
@@ -86,7 +90,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         this.sizeBytes = sizeBytes;
     }
 
-    /** Ends the retries and hedges. Attempts in flight may still take effect. */
+    /** Ends the retries and hedges, and aborts a large upload that is still being written. Other attempts in flight may still take effect. */
     @Override
     public final boolean cancel(boolean mayInterruptIfRunning) {
         session.scheduler.abandonRequest(this);
@@ -185,7 +189,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         @Override
         CompletableFuture<CreateResult> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean probesFirst) {
             if (!probesFirst) {
-                return bucket.createAsync(key, content, scheduler);
+                // An abort costs a connection, which the frequent log PUTs must not lose.
+                boolean isAbortable = !isForAppend() && sizeBytes >= MIN_ABORTED_BYTES;
+                return UploadCancellation.applyTo(isAbortable ? this : null, () -> bucket.createAsync(key, content, scheduler));
             }
             return bucket.readAsync(key, ByteRange.of(0, 1), scheduler)
                     .exceptionallyCompose(Create::ignoreRefusal)
