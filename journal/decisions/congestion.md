@@ -155,5 +155,5 @@ The script prints until when the unacknowledged bytes and the live logs exceed 2
 
 The changes on the node alone did not drain `burst`: the moves decide it.
 
-**`slow-bucket` is open.** The two nodes with the slowest links to that bucket were failed over, since their peers could use it. Two more were then excluded, one for its probes and one for two stalled containers.
+**`slow-bucket` was [fixed later](../bugs/bug-slow-bucket-links-overload-cluster.md).** The two nodes with the slowest links to that bucket were failed over, since their peers could use it. Two more were then excluded, one for its probes and one for two stalled containers.
 A node carries about 5.7 MB/s, so the load of 18 MB/s needs four of the six, and the others were overloaded in turn. The next thing to try is one limit on the capacity that failovers for a bucket and exclusions may remove together.

@@ -15,7 +15,9 @@ public final class UploadCancellation {
 
     /** Returns the result of {@code send}, whose upload fails with a {@code CancellationException} once {@code trigger} is done. */
     public static <T> T applyTo(@Nullable CompletableFuture<?> trigger, Supplier<T> send) {
-        return trigger == null ? send.get() : ScopedValue.where(CURRENT, trigger).call(send::get);
+        return trigger == null
+                ? send.get()
+                : ScopedValue.where(CURRENT, trigger).call(send::get);
     }
 
     /** Returns the trigger of the request that the calling thread is sending, if it has one. */

@@ -191,7 +191,8 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
             if (!probesFirst) {
                 // An abort costs a connection, which the frequent log PUTs must not lose.
                 boolean isAbortable = !isForAppend() && sizeBytes >= MIN_ABORTED_BYTES;
-                return UploadCancellation.applyTo(isAbortable ? this : null, () -> bucket.createAsync(key, content, scheduler));
+                return UploadCancellation.applyTo(
+                        isAbortable ? this : null, () -> bucket.createAsync(key, content, scheduler));
             }
             return bucket.readAsync(key, ByteRange.of(0, 1), scheduler)
                     .exceptionallyCompose(Create::ignoreRefusal)

@@ -1,6 +1,5 @@
 package io.epochstore.objectstore.s3;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.objectstore.CreateResult;
@@ -40,7 +39,8 @@ class CancelledUploadTest {
                         "test")) {
             StoreSession session =
                     StoreSession.openStandalone(stores.getBuckets().getFirst(), environment, RetryPolicy.BOUNDED);
-            CompletableFuture<CreateResult> upload = RequestClass.CHECKPOINT.call(() -> session.createAsync("pack", body, environment.scheduler()));
+            CompletableFuture<CreateResult> upload =
+                    RequestClass.CHECKPOINT.call(() -> session.createAsync("pack", body, environment.scheduler()));
             try (Socket connection = server.accept()) {
                 InputStream request = connection.getInputStream();
                 request.skipNBytes(1 << 20);

@@ -207,8 +207,8 @@ public final class CapacityEstimator {
         CommitSummary summary = getSummary(member);
         // A member that has been relieved still uploads what its containers left behind.
         return (carriesLoad(member) || entry.getLoadLimitBytesPerSecond() > 0)
-                        && Math.max(summary.getPeakDelayMillis(), summary.getMeanDelayMillis())
-                                > ProbeComparison.TRANSFER_TOLERANCE.toMillis()
+                        && (summary.getPeakDelayMillis() > ProbeComparison.TRANSFER_TOLERANCE.toMillis()
+                                || summary.getMeanDelayMillis() > QUEUE_DELAY_MILLIS)
                 ? Double.POSITIVE_INFINITY
                 : ProbeComparison.OUTLIER_FACTOR * medianDelayMillis;
     }
@@ -228,6 +228,15 @@ public final class CapacityEstimator {
         changesByMember
                 .keySet()
                 .retainAll(entries.stream().map(CapacityEstimator::getId).collect(Collectors.toSet()));
+        // So many limits are more likely the effect of a backlog that moved around, and they overload the other
+        // members.
+        long reducedCount = entries.stream()
+                .filter(entry -> entry.getLoadLimitBytesPerSecond() > 0
+                        || MemberHealth.readFrom(entry).isExcluded())
+                .count();
+        Duration increaseInterval = reducedCount > HealthPolicy.getMaxUnavailableCount(entries.size())
+                ? DECREASE_INTERVAL
+                : INCREASE_INTERVAL;
         for (MemberEntry.Builder entry : entries) {
             PeerHealth health = peers.apply(getId(entry));
             long limit = entry.getLoadLimitBytesPerSecond();
@@ -236,7 +245,7 @@ public final class CapacityEstimator {
                 if (limit == 0 || age.compareTo(DECREASE_INTERVAL) >= 0) {
                     entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, health));
                 }
-            } else if (limit > 0 && age.compareTo(INCREASE_INTERVAL) >= 0 && isServing(entry) && hasRecovered(health)) {
+            } else if (limit > 0 && age.compareTo(increaseInterval) >= 0 && isServing(entry) && hasRecovered(health)) {
                 double raised = (double) limit + WEIGHT_STEP * fullCapacity;
                 entry.setLoadLimitBytesPerSecond(raised < fullCapacity ? (long) Math.ceil(raised) : 0);
             }

@@ -12,11 +12,13 @@ import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Environment;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Derives this node's {@link StoreHealth} from the statuses of the buckets that it needs: every chunk bucket, and a majority
@@ -32,7 +34,7 @@ public final class StoreMonitor {
     /** While other requests are answered, unanswered ones are more likely queued behind bulk transfers than lost. */
     static final int PARTIAL_STALL_TICKS = 30;
 
-    private static final int SUSPECT_TICKS = 6;
+    static final int SUSPECT_TICKS = 6;
 
     /** Below the unreachable threshold by over a probe interval, so that no response before an outage counts. */
     private static final int VERIFIED_TICKS = 5;
@@ -46,6 +48,7 @@ public final class StoreMonitor {
     private final HealthTracker storeHealth = new HealthTracker();
     private final HealthTracker logHealth = new HealthTracker();
     private final FailedReadTracker failedReads = new FailedReadTracker();
+    private final Map<Integer, LateResponseTracker> lateResponsesByBucket = new HashMap<>();
 
     private int gaugeCount;
 
@@ -108,11 +111,16 @@ public final class StoreMonitor {
         List<Integer> chunkBuckets = record.listActive(Role.CHUNK);
         List<Integer> logBuckets = record.listActive(Role.LOG);
         List<BucketStatus> logMajority = selectBestBuckets(logBuckets, logBuckets.size() / 2 + 1);
-        storeHealth.update(
-                Stream.concat(chunkBuckets.stream().map(buckets::getStatus), logMajority.stream())
-                        .toList(),
-                verify);
         logHealth.update(logBuckets.isEmpty() ? selectBestBuckets(chunkBuckets, 1) : logMajority, verify);
+        List<BucketStatus> needed = new ArrayList<>(logMajority);
+        for (int index : chunkBuckets) {
+            BucketStatus status = buckets.getStatus(index);
+            BucketStatus discounted = lateResponsesByBucket
+                    .computeIfAbsent(index, _ -> new LateResponseTracker())
+                    .discountStall(status);
+            needed.add(logHealth.health == StoreHealth.UNREACHABLE ? status : discounted);
+        }
+        storeHealth.update(needed, verify);
     }
 
     private List<BucketStatus> selectBestBuckets(List<Integer> indexes, int count) {

@@ -10,6 +10,7 @@ import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,20 @@ class CapacityTest extends ControllerFixture {
         heartbeatEdits.put(4L, heartbeat -> heartbeat.clearMaxAppendLatencyMillis());
         runStep();
         assertThat(countExclusions()).isOne();
+    }
+
+    @Test
+    void slowTransferProbesDoNotExcludeALoadedMemberWithAQueue() {
+        IntStream.range(0, CONTAINER_COUNT).forEach(containerId -> loadsByContainer.put(containerId, 2_000_000L));
+        heartbeatEdits.put(
+                4L,
+                heartbeat ->
+                        heartbeat.getCommitsBuilder().setMeanDelayMillis(380).setPeakDelayMillis(60));
+        probeMillis.put(4L, ProbeResult.Kind.CHUNK_STORE, 3_000L);
+
+        runForSeconds(10);
+
+        assertThat(countExclusions()).isZero();
     }
 
     @Test

@@ -77,6 +77,24 @@ class SaturationTest {
         assertThat(cluster.getAssignment().getMembersList()).allMatch(entry -> entry.getLoadLimitBytesPerSecond() == 0);
     }
 
+    @Test
+    void limitsOfOverAThirdOfTheMembersEndSoonAfterTheFault() {
+        List.of(2L, 3L, 5L, 7L, 11L, 13L).forEach(member -> cluster.setAddedDelay(member, 0.33));
+        cluster.runForSeconds(60);
+        assertThat(countLimitedMembers()).isEqualTo(6);
+
+        List.of(2L, 3L, 5L, 7L, 11L, 13L).forEach(member -> cluster.setAddedDelay(member, 0));
+        cluster.runForSeconds(45);
+
+        assertThat(countLimitedMembers()).isLessThanOrEqualTo(MEMBER_COUNT / 3);
+    }
+
+    private long countLimitedMembers() {
+        return cluster.getAssignment().getMembersList().stream()
+                .filter(entry -> entry.getLoadLimitBytesPerSecond() > 0)
+                .count();
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 8000", "1, 25000"})
     void slowMembersGetOnlyTheirLimitOfALostZone(double moveCostFactor, long maxDelayMillis) {

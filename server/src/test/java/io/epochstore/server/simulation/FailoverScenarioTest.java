@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -87,6 +89,44 @@ class FailoverScenarioTest {
     void crashWithSlowZooKeeperWritesCausesOneFailover(long seed) {
         assertThat(runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500)).getEvents(Failover.class))
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, false",
+        "1, false",
+        "2, false",
+        "3, false",
+        "4, false",
+        "5, false",
+        "0, true",
+        "1, true",
+        "2, true",
+        "3, true",
+        "4, true",
+        "5, true"
+    })
+    void crashedOwnerIsFailedOverBetweenTwoOutagesOfZooKeeper(long seed, boolean includesController) {
+        ClusterSimulation.runScript(seed, 4, run -> {
+            SimulatedZooKeeper zooKeeper = run.getCluster().getZooKeeper();
+            AssignmentObserver assignments = run.getCluster().getAssignments();
+            run.getScheduler().sleep(Duration.ofSeconds(10));
+            Set<String> victims = new TreeSet<>(List.of(run.getFirstSegmentOwner()));
+            if (includesController) {
+                victims.add(assignments.getHost(assignments.getAssignment().getController()));
+            }
+            SimulatedZooKeeper.Snapshot snapshot = zooKeeper.takeSnapshot();
+            zooKeeper.stopServer();
+            List<Cancellable> crashes = victims.stream().map(run::crashNode).toList();
+            run.getScheduler().sleep(Duration.ofSeconds(10));
+
+            zooKeeper.startServer(snapshot);
+            run.getScheduler().sleep(Duration.ofSeconds(3));
+
+            assertThat(assignments.getAssignment().getContainersList())
+                    .allMatch(entry -> entry.getServing() && !victims.contains(assignments.getHost(entry.getOwner())));
+            crashes.forEach(Cancellable::cancel);
+        });
     }
 
     /** An idle member learns only from its first write that ZooKeeper is slow, so it may lose one container. */

@@ -42,6 +42,7 @@ class StoreMonitorTest {
     private final Set<String> hangingMethods = new HashSet<>();
     private final InMemoryObjectStore healthyBucket = createBucket();
     private final InMemoryObjectStore faultyBucket = createBucket();
+    private Duration hangDuration = Duration.ofMinutes(1);
 
     @ParameterizedTest
     @ValueSource(strings = {"read", "create"})
@@ -110,6 +111,24 @@ class StoreMonitorTest {
             }
             assertThat(tickCount)
                     .isEqualTo(otherBucketAnswers ? StoreMonitor.PARTIAL_STALL_TICKS : StoreMonitor.UNREACHABLE_TICKS);
+        });
+    }
+
+    @Test
+    void bucketThatHasAnsweredLateMayTimeOutForLongerWhileAnotherWorks() {
+        runScenario((monitor, scheduler) -> {
+            hangDuration = Duration.ofSeconds(3);
+            hangingMethods.addAll(List.of("read", "create"));
+            for (int round = 0; round < 3; round++) {
+                assertThat(runTicks(monitor, scheduler, true)).doesNotContain(StoreHealth.UNREACHABLE);
+            }
+
+            failingMethods.addAll(hangingMethods);
+
+            assertThat(runTicks(monitor, scheduler, true)).doesNotContain(StoreHealth.UNREACHABLE);
+            assertThat(runTicks(monitor, scheduler, true)).doesNotContain(StoreHealth.UNREACHABLE);
+            runTicks(monitor, scheduler, true);
+            assertThat(runTicks(monitor, scheduler, true)).endsWith(StoreHealth.UNREACHABLE);
         });
     }
 
@@ -184,7 +203,7 @@ class StoreMonitorTest {
                             ObjectStoreException.Kind.TRANSIENT, method.getName() + " timed out");
                 }
                 if (hangingMethods.contains(method.getName())) {
-                    scheduler.sleep(Duration.ofMinutes(1));
+                    scheduler.sleep(hangDuration);
                 }
                 return method.invoke(faultyBucket, arguments);
             });
