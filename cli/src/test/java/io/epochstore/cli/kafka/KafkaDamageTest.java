@@ -216,6 +216,18 @@ class KafkaDamageTest {
         }
     }
 
+    /** A test's cleanup is ordinary use, and librdkafka and kafka-python would report a demand for a repetition as a failure. */
+    @Test
+    void timelyDeletionAfterThatOfAnUnusedNameNeedsNoRepetition() throws Exception {
+        String topic = "timely" + UUID.randomUUID();
+        try (var connection = RawKafkaConnection.connect(address);
+                var creator = RawKafkaConnection.connect(address)) {
+            assertThat(connection.deleteTopic(topic)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            assertThat(creator.createTopic(topic)).isEqualTo(Errors.NONE);
+            assertThat(connection.deleteTopic(topic)).isEqualTo(Errors.NONE);
+        }
+    }
+
     /** The client has given up without a repetition, so no node has seen a deletion before the creation. */
     @Test
     void abandonedDeletionDoesNotDeleteTheFirstTopicOfItsName() throws Exception {

@@ -70,9 +70,13 @@ record DelayedRequestGuard(BrokerContext context, Request request, Deadline dead
 
     private boolean mayBeLater(String name) {
         TopicAges ages = context.catalog().getAges();
+        // kafka-python sends a request as the first of its connection.
+        long sendNanos = request.getPreviousResponseNanos()
+                .orElseGet(() -> context.pauses()
+                        .getEarliestArrivalNanos(request.getSession().acceptNanos()));
         return requiresProof
-                ? ages.mayBeLater(name, request.getPreviousResponseNanos(), deadline)
-                : ages.mayBeLaterReuse(name, request.getPreviousResponseNanos(), deadline);
+                ? ages.mayBeLater(name, sendNanos, deadline)
+                : ages.mayBeLaterReuse(name, sendNanos, deadline);
     }
 
     /** Returns the failure after which clients repeat the request, if possible only for the failed topic. */

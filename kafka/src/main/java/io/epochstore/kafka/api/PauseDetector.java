@@ -45,6 +45,14 @@ public final class PauseDetector implements AutoCloseable {
         return Duration.ofNanos(tickNanos - pauseEndNanos < RESUMPTION_NANOS ? pauseEndNanos - pauseStartNanos : 0);
     }
 
+    /** Returns the earliest time at which something that this process noticed at {@code noticeNanos} may have reached its kernel. */
+    synchronized long getEarliestArrivalNanos(long noticeNanos) {
+        recordTick();
+        return noticeNanos - pauseStartNanos > 0 && noticeNanos - pauseEndNanos < RESUMPTION_NANOS
+                ? pauseStartNanos
+                : noticeNanos;
+    }
+
     private synchronized void recordTick() {
         long nowNanos = environment.clock().nanoTime();
         if (nowNanos - tickNanos > RESUMPTION_NANOS) {

@@ -33,7 +33,7 @@ final class CatalogEntries {
     /** Has the deleted topics whose names other topics have taken, at their serials. */
     private static final long REPLACED_NAMESPACE = 2;
 
-    /** Has the time at which a name last passed from a deleted topic to an active one, at the hash of that name. */
+    /** Has the time at which a name last passed from a deleted topic to an active one, or was deleted while unused, at the hash of that name. */
     private static final long REUSE_NAMESPACE = 3;
 
     private static final long UNKNOWN_ID = -1;
@@ -105,16 +105,22 @@ final class CatalogEntries {
                 .ifPresent(entry -> changes.addPuts(createPut(REPLACED_NAMESPACE, entry.serial(), entry)));
         if (replacement.isActive()
                 && expected.filter(entry -> !entry.isActive()).isPresent()) {
-            changes.addPutsBuilder()
-                    .setNamespaceId(REUSE_NAMESPACE)
-                    .setIndex(index)
-                    .setValue(ByteString.copyFrom(Longs.toByteArray(clock.currentTimeMillis())));
+            changes.addPuts(createReusePut(index));
         }
-        UpdateAttributesRequest request = UpdateAttributesRequest.newBuilder()
-                .setSegmentId(replacement.catalogSegmentId())
-                .setChanges(changes)
-                .build();
-        return segments.updateAttributes(KafkaSegments.CATALOG_NAME, request, deadline);
+        return applyChanges(replacement.catalogSegmentId(), changes, deadline);
+    }
+
+    /** A delayed copy of the request may follow the creation of that topic, and must then be refused. Returns false if the name has an entry. */
+    boolean recordDeletionOfUnusedName(String name, long catalogSegmentId, Deadline deadline) {
+        long index = hashName(name);
+        return applyChanges(
+                catalogSegmentId,
+                AttributeChanges.newBuilder()
+                        .addConditions(AttributeCondition.newBuilder()
+                                .setNamespaceId(LATEST_NAMESPACE)
+                                .setIndex(index))
+                        .addPuts(createReusePut(index)),
+                deadline);
     }
 
     /** Returns false if the entry is not {@code expected}. */
@@ -188,6 +194,23 @@ final class CatalogEntries {
             }
             return readRange(namespace, firstIndex, lastIndex, limit, decode, deadline);
         }
+    }
+
+    private boolean applyChanges(long catalogSegmentId, AttributeChanges.Builder changes, Deadline deadline) {
+        return segments.updateAttributes(
+                KafkaSegments.CATALOG_NAME,
+                UpdateAttributesRequest.newBuilder()
+                        .setSegmentId(catalogSegmentId)
+                        .setChanges(changes)
+                        .build(),
+                deadline);
+    }
+
+    private AttributePut.Builder createReusePut(long index) {
+        return AttributePut.newBuilder()
+                .setNamespaceId(REUSE_NAMESPACE)
+                .setIndex(index)
+                .setValue(ByteString.copyFrom(Longs.toByteArray(clock.currentTimeMillis())));
     }
 
     private static AttributePut.Builder createPut(long namespace, long index, Topic entry) {

@@ -5,13 +5,12 @@ import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.runtime.Clock;
 import io.grpc.Deadline;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
 
 /**
  * Decides whether a topic may be later than a request that names it. {@code sendNanos} is a time on this node's clock that precedes the
- * sending of the request, if one is known. Methods block. Thread-safe.
+ * sending of the request. Methods block. Thread-safe.
  */
 public final class TopicAges {
     /** The number of topics for which this node remembers when it first read them. */
@@ -33,19 +32,17 @@ public final class TopicAges {
      * Returns whether the topic {@code name} exists, and this node has not created or checked it before {@code sendNanos}. That needs no
      * other node's clock. The result is false for a request that is sent after this call, unless the topic is replaced.
      */
-    public boolean mayBeLater(String name, OptionalLong sendNanos, Deadline deadline) {
+    public boolean mayBeLater(String name, long sendNanos, Deadline deadline) {
         return entries.readEntry(name, deadline)
                 .filter(Topic::isActive)
                 .map(this::recordExistence)
-                .filter(knownNanos -> sendNanos.isEmpty() || knownNanos - sendNanos.getAsLong() > 0)
+                .filter(knownNanos -> knownNanos - sendNanos > 0)
                 .isPresent();
     }
 
-    /** Like {@link #mayBeLater}, but only if the topic has reused its name since {@code sendNanos}, by the clock of its creator. */
-    public boolean mayBeLaterReuse(String name, OptionalLong sendNanos, Deadline deadline) {
-        long sendMillis = sendNanos.isEmpty()
-                ? Long.MIN_VALUE
-                : clock.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - sendNanos.getAsLong());
+    /** Like {@link #mayBeLater}, but only if the name was reused or, while unused, deleted since {@code sendNanos}, by another node's clock. */
+    public boolean mayBeLaterReuse(String name, long sendNanos, Deadline deadline) {
+        long sendMillis = clock.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - sendNanos);
         return entries.readReuseTimeMillis(name, deadline)
                         .filter(timeMillis -> timeMillis > sendMillis)
                         .isPresent()

@@ -97,20 +97,8 @@ public final class TopicCatalog {
     /** Changes nothing if a partition is held or suspended. If one becomes so meanwhile, the deleted topic stays {@code DELETING}. */
     public void deleteTopic(String name, Deadline deadline, Runnable checkRequest) {
         Optional<Topic> entry = entries.readEntry(name, deadline);
-        if (entry.isEmpty()) {
-            // A delayed copy of this request may follow the creation of the topic, which must then count as a reuse of
-            // the name.
-            var placeholder = new Topic(
-                    name,
-                    environment.random().nextLong(),
-                    Topic.State.DELETED,
-                    /* partitionCount= */ 1,
-                    TopicConfig.DEFAULT,
-                    /* configVersion= */ 0,
-                    findOrCreateCatalog(deadline));
-            if (entries.replaceEntry(Optional.empty(), placeholder, deadline)) {
-                throw newUnknownTopic(name);
-            }
+        if (entry.isEmpty() && entries.recordDeletionOfUnusedName(name, findOrCreateCatalog(deadline), deadline)) {
+            throw newUnknownTopic(name);
         }
         Topic original = entry.filter(found -> found.isActive() && found.name().equals(name))
                 .orElseGet(() -> requireTopic(name, deadline));

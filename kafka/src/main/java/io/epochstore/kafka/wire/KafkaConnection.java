@@ -267,6 +267,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 channel.remoteAddress() instanceof InetSocketAddress address
                         ? address.getAddress()
                         : InetAddress.getLoopbackAddress(),
+                connection.getAcceptNanos(),
                 memory,
                 new ChargedMemory(allocator, memory.openRequestAccount()),
                 new ChargedMemory(allocator, memory.openResponseAccount()),

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 public record Session(
         Caller caller,
         InetAddress clientAddress,
+        long acceptNanos,
         CallMemory memory,
         ChargedMemory requests,
         ChargedMemory responses,

@@ -1,6 +1,7 @@
 package io.epochstore.kafka.topic;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -10,6 +11,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.protocol.v1.AttributeEntry;
+import io.epochstore.protocol.v1.AttributePut;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.ScanAttributesRequest;
 import io.epochstore.protocol.v1.SegmentDescription;
@@ -91,8 +93,11 @@ record SimulatedSegmentAccess(SimulatedTopics cluster, Transport transport) impl
                                 .updateAttributes(
                                         request.getSegmentId(), AttributeMessages.toUpdate(request.getChanges()))
                                 .thenApply(catalog -> {
-                                    cluster.recordEntry(Topic.decode(
-                                            request.getChanges().getPuts(0).getValue(), catalog.segmentId()));
+                                    AttributePut put = request.getChanges().getPuts(0);
+                                    if (CatalogEntries.isEntryKey(
+                                            new AttributeKey(put.getNamespaceId(), put.getIndex()))) {
+                                        cluster.recordEntry(Topic.decode(put.getValue(), catalog.segmentId()));
+                                    }
                                     return catalog;
                                 }),
                         ErrorCode.ATTRIBUTE_MISMATCH)

@@ -68,7 +68,7 @@ class TopicCatalogTest {
                 }
             };
             var ages = new TopicAges(node.catalog.getEntries(), lateClock);
-            OptionalLong sendNanos = OptionalLong.of(clock.nanoTime());
+            long sendNanos = clock.nanoTime();
             var _ = createTopic(node, NAME, TopicConfig.DEFAULT);
             deleteTopic(node);
             var _ = createTopic(node, NAME, TopicConfig.DEFAULT);
@@ -77,7 +77,7 @@ class TopicCatalogTest {
             assertThat(ages.mayBeLaterReuse(NAME, sendNanos, NO_DEADLINE))
                     .as("a second delayed copy")
                     .isTrue();
-            assertThat(ages.mayBeLaterReuse(NAME, OptionalLong.of(clock.nanoTime()), NO_DEADLINE))
+            assertThat(ages.mayBeLaterReuse(NAME, clock.nanoTime(), NO_DEADLINE))
                     .as("the repetition")
                     .isFalse();
         });

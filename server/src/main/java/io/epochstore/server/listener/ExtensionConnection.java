@@ -15,8 +15,10 @@ public final class ExtensionConnection {
     private final ClientConnection client;
     private final ListenerSecurity security;
     private final SegmentGateway gateway;
+    private final long acceptNanos;
 
-    ExtensionConnection(Channel channel, ListenerSecurity security, SegmentGateway gateway) {
+    ExtensionConnection(Channel channel, ListenerSecurity security, SegmentGateway gateway, long acceptNanos) {
+        this.acceptNanos = acceptNanos;
         this.channel = channel;
         this.client = channel.pipeline().get(ClientConnection.class);
         this.security = security;
@@ -25,6 +27,11 @@ public final class ExtensionConnection {
 
     public Channel getChannel() {
         return channel;
+    }
+
+    /** Returns the {@link System#nanoTime} at which the node accepted the connection. */
+    public long getAcceptNanos() {
+        return acceptNanos;
     }
 
     public ConnectionMemory getMemory() {

@@ -96,6 +96,7 @@ final class ListenerProtocols {
 
     private final class ProtocolSelector extends ChannelInboundHandlerAdapter {
         private final ChannelHandler grpcInitializer;
+        private final long acceptNanos = System.nanoTime();
         private Cancellable timeout = () -> {};
 
         ProtocolSelector(ChannelHandler grpcInitializer) {
@@ -157,7 +158,8 @@ final class ListenerProtocols {
             ExtensionProtocol protocol = extension;
             if (protocol != null) {
                 context.pipeline()
-                        .addLast(protocol.createHandler(new ExtensionConnection(context.channel(), security, gateway)))
+                        .addLast(protocol.createHandler(
+                                new ExtensionConnection(context.channel(), security, gateway, acceptNanos)))
                         .remove(this);
             }
             return protocol != null;
