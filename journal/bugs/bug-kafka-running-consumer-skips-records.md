@@ -6,5 +6,15 @@
 - **Fix.** [Leader epochs](../decisions/kafka-leader-epochs.md), with `OffsetForLeaderEpoch`.
   A model's review found that a partition that was empty in the backup got no later epoch. Its first append now also stores an origin for the segment's previous id.
 - **Cost.** A consumer validates its position after each change of the leader, and when it starts from a committed offset: one linearizable read.
-- **Open.** A consumer that has no epoch for its position never asks. Its fetch has the same bytes as that of a consumer that has read the new records, so no answer is right for both. Only offsets that are never reused would help, and they would have gaps.
-- **Test.** `KafkaRestoreTest.runningConsumerSkipsNoRecordAfterARestore`, whose last assertion is an expected failure; `PartitionEpochsTest`.
+- **Second fix.** A partition that started again empty had epoch 0 again, so validating consumers skipped records too. A node now raises the topic's epoch before it creates a missing segment, and the first append to an empty partition of such a topic starts a later epoch.
+- **Open, and why no node can fix it.** A consumer that has no epoch for its position never asks. On its new connection, its fetch at 10 has the same bytes as that of a consumer that has read the new records 5 to 9 and reconnects.
+  The second must get record 10, so the first does. The only other answer, `OFFSET_OUT_OF_RANGE`, would make the second skip records with `auto.offset.reset=latest`. So a node must either reuse offsets or leave a gap.
+- **Tried: a gap.** In a prototype, the first append after a restore continued at 2^40, above any offset that may be lost. One run of each build, with the case above:
+
+  | Offsets | New records of 10 for kafka-python 2.3.0; kcat 1.7.1 | End minus start, for 15 records | Records of `kcat -o -12` |
+  |---|---|---|---|
+  | Reused | 5; 5 | 15 | 12 |
+  | With a gap | 10; 10 | 1,099,511,627,786 | 10 |
+
+  It ends the skipping, but breaks the guarantee that offsets have no gap, and gives every client wrong counts and lags for as long as the earlier records are kept. A small gap needs the number of lost records, which was lost with them. It was not kept.
+- **Tests.** `KafkaRestoreTest.runningConsumerSkipsNoRecordAfterARestore`, whose last assertion is an expected failure; `KafkaDamageTest.runningConsumerSkipsNoRecordOfAPartitionThatStartsAgainEmpty`; `PartitionEpochsTest`.

@@ -227,7 +227,6 @@ class KafkaDamageTest {
             assertThat(connection.deleteTopic(topic)).isEqualTo(Errors.NONE);
         }
     }
-
     /** The client has given up without a repetition, so no node has seen a deletion before the creation. */
     @Test
     void abandonedDeletionDoesNotDeleteTheFirstTopicOfItsName() throws Exception {

@@ -214,7 +214,6 @@ class KafkaFailoverTest {
         }
     }
 
-    /** With the default {@code reconnect.backoff.ms}, it can reconnect to the paused node each time before it asks another for metadata. */
     /** After {@code NOT_COORDINATOR}, a consumer of librdkafka would never start, and its admin client would crash. */
     @Test
     void otherNodeThanTheCoordinatorDisconnectsLibrdkafkaAtItsOffsetFetch() throws Exception {
@@ -250,6 +249,41 @@ class KafkaFailoverTest {
                         .errorCode());
     }
 
+    /** The producer must have seen one refresh of its metadata. Another is due before its request times out, and has the longer backoff. */
+    @Test
+    void producerOfOnePartitionLeavesAPausedLeaderWhileARefreshIsDue() throws Exception {
+        TopicPartition partition = clients.createTopic("refresh", 1, Map.of()).getFirst();
+        try (var producer = clients.createProducer(Map.of(
+                "request.timeout.ms",
+                5000,
+                "metadata.max.age.ms",
+                2000,
+                "reconnect.backoff.max.ms",
+                50,
+                "delivery.timeout.ms",
+                90_000))) {
+            producer.send(createRecord(partition, "first")).get();
+            // The bootstrap connection is the third.
+            while (producer.metrics().entrySet().stream()
+                    .noneMatch(metric -> metric.getKey().name().equals("connection-count")
+                            && (double) metric.getValue().metricValue() >= 3)) {
+                Thread.sleep(100);
+            }
+            LocalNode paused = findNode(
+                    producer.partitionsFor(partition.topic()).getFirst().leader());
+            paused.pause();
+            try {
+                assertThat(producer.send(createRecord(partition, "second"))
+                                .get()
+                                .offset())
+                        .isEqualTo(1);
+            } finally {
+                paused.resume();
+            }
+        }
+    }
+
+    /** With the default {@code reconnect.backoff.ms}, it can reconnect to the paused node each time before it asks another for metadata. */
     @Test
     void producerOfOnePartitionLeavesAPausedLeaderWithTheSuggestedSettings() throws Exception {
         TopicPartition partition = clients.createTopic("single", 1, Map.of()).getFirst();

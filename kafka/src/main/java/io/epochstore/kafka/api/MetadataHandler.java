@@ -9,6 +9,7 @@ import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.topic.TopicCatalog;
 import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.kafka.wire.ClientLibrary;
+import io.epochstore.kafka.wire.MetadataRedirection;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
@@ -64,12 +65,6 @@ record MetadataHandler(BrokerContext context) {
                                 .setNodeId(broker.id())
                                 .setHost(broker.host())
                                 .setPort(broker.port())));
-        if (request.getLibrary() == ClientLibrary.KAFKA_PYTHON
-                && items.stream().anyMatch(item -> item.answer().errorCode() == Errors.LEADER_NOT_AVAILABLE.code())) {
-            // Its group would assign no partition of that topic for 5 minutes. It repeats a request whose response has
-            // no broker.
-            response.brokers().clear();
-        }
         var operations = new AuthorizedOperations(request);
         if (body.includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(operations.encodeForCluster());
@@ -90,7 +85,36 @@ record MetadataHandler(BrokerContext context) {
             }
             response.topics().add(item.answer());
         }
+        demandRepetitionIfNeeded(request, response);
         return response;
+    }
+
+    /** The Java client and kafka-python ignore a response without brokers, and repeat their request. librdkafka does not repeat it. */
+    private void demandRepetitionIfNeeded(Request request, MetadataResponseData response) {
+        if (request.getLibrary() == ClientLibrary.KAFKA_PYTHON
+                && response.topics().stream()
+                        .anyMatch(topic -> topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code())) {
+            // Its group would assign no partition of that topic for 5 minutes.
+            response.brokers().clear();
+        } else if (request.getLibrary() == ClientLibrary.JAVA
+                && response.brokers().size() > 1
+                && isOnlyLeader(response)
+                && request.getSession()
+                        .metadataRedirection()
+                        .tryRedirect(context.environment().clock().nanoTime())) {
+            response.setThrottleTimeMs(MetadataRedirection.THROTTLE_MILLIS)
+                    .brokers()
+                    .clear();
+        }
+    }
+
+    /** A node names itself as the controller. */
+    private static boolean isOnlyLeader(MetadataResponseData response) {
+        return response.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(MetadataResponsePartition::leaderId)
+                .collect(Collectors.toSet())
+                .equals(Set.of(response.controllerId()));
     }
 
     DescribeClusterResponseData describeCluster(Request request) {

@@ -45,6 +45,7 @@ record ProduceHandler(BrokerContext context) {
             Deadline deadline) {}
 
     CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
+        request.getSession().metadataRedirection().recordProduce();
         var admission = new ProduceAdmission(context, request);
         return admission
                 .admitBody()

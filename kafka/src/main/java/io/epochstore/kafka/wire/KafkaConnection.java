@@ -277,6 +277,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new ProducerRetries(waitingHeap),
                 new PendingLoads(waitingHeap),
                 new ProduceWindow(),
+                new MetadataRedirection(),
                 services.appends().credits().openAccount(memory.getTenant()),
                 connection.openAuditLog(caller),
                 methodName -> connection.recordDenial(caller, methodName));

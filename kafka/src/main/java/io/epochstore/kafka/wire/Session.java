@@ -36,6 +36,7 @@ public record Session(
         ProducerRetries producerRetries,
         PendingLoads pendingLoads,
         ProduceWindow produceWindow,
+        MetadataRedirection metadataRedirection,
         AppendCredits.Account appendAccount,
         AuditLog auditLog,
         Consumer<String> denialRecorder) {

@@ -21,12 +21,17 @@ class PauseDetectorTest {
             node.pause();
             environment.scheduler().sleep(Duration.ofSeconds(40));
             node.resume();
+            long acceptNanos = node.getEnvironment().clock().nanoTime();
             assertThat(detector.getRecentPause()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(41));
             environment.scheduler().sleep(Duration.ofSeconds(1));
             assertThat(detector.getRecentPause()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(41));
 
             environment.scheduler().sleep(Duration.ofSeconds(2));
             assertThat(detector.getRecentPause()).isZero();
+            assertThat(Duration.ofNanos(acceptNanos - detector.getEarliestArrivalNanos(acceptNanos)))
+                    .isBetween(Duration.ofSeconds(40), Duration.ofSeconds(41));
+            long laterNanos = node.getEnvironment().clock().nanoTime();
+            assertThat(detector.getEarliestArrivalNanos(laterNanos)).isEqualTo(laterNanos);
         });
     }
 }

@@ -114,7 +114,6 @@ class PartitionSimulationTest {
         });
     }
 
-    /** The page has the first state of producer 1, which stores another batch after the cache has dropped its table. */
     /** Producer 0 sends a batch each hour, and the others only one. The container is closed during the week, which saves steps. */
     @Test
     void statesOfFormerProducersExpire() {
@@ -163,6 +162,7 @@ class PartitionSimulationTest {
         });
     }
 
+    /** The page has the first state of producer 1, which stores another batch after the cache has dropped its table. */
     @Test
     void scanThatOutlastsItsTableIsDiscarded() {
         var simulation = new Simulation(1);
