@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -263,10 +264,7 @@ class KafkaFailoverTest {
                 "delivery.timeout.ms",
                 90_000))) {
             producer.send(createRecord(partition, "first")).get();
-            // The bootstrap connection is the third.
-            while (producer.metrics().entrySet().stream()
-                    .noneMatch(metric -> metric.getKey().name().equals("connection-count")
-                            && (double) metric.getValue().metricValue() >= 3)) {
+            while (countAnsweringBrokers(producer) < 2) {
                 Thread.sleep(100);
             }
             LocalNode paused = findNode(
@@ -353,6 +351,18 @@ class KafkaFailoverTest {
                     .isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
         }
         assertThat(clients.readCommittedOffsets("restart")).isEqualTo(Map.of(partition, 2L));
+    }
+
+    /** A bootstrap connection has a negative id. */
+    private static long countAnsweringBrokers(KafkaProducer<String, String> producer) {
+        return producer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("response-total")
+                        && metric.metricName()
+                                .tags()
+                                .getOrDefault("node-id", "")
+                                .matches("node-\\d+")
+                        && (double) metric.metricValue() > 0)
+                .count();
     }
 
     private static LocalNode findNode(Node broker) {

@@ -73,7 +73,14 @@ public record Topic(
 
     /** Returns this topic with a leader epoch that is above its current one and at least {@code minEpoch}. */
     Topic withLaterLeaderEpoch(int minEpoch, long nowMillis) {
-        int epoch = Math.max(minEpoch, LeaderEpochs.computeNextEpoch(getLeaderEpoch(), nowMillis));
+        return withMinLeaderEpoch(Math.max(minEpoch, LeaderEpochs.computeNextEpoch(getLeaderEpoch(), nowMillis)));
+    }
+
+    /** The epoch of a name must never decrease: librdkafka ignores the leaders in metadata with a lower one, even for another topic id. */
+    Topic withMinLeaderEpoch(int epoch) {
+        if (epoch <= getLeaderEpoch()) {
+            return this;
+        }
         long version = configVersion >>> Integer.SIZE << Integer.SIZE | epoch;
         return new Topic(name, serial, state, partitionCount, config, version, catalogSegmentId);
     }

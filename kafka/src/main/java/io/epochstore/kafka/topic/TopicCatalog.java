@@ -74,14 +74,15 @@ public final class TopicCatalog {
                 previous = entries.readEntry(name, deadline);
                 continue;
             }
-            var topic = new Topic(
-                    name,
-                    environment.random().nextLong(),
-                    Topic.State.ACTIVE,
-                    partitionCount,
-                    config,
-                    /* configVersion= */ 0,
-                    findOrCreateCatalog(deadline));
+            Topic topic = new Topic(
+                            name,
+                            environment.random().nextLong(),
+                            Topic.State.ACTIVE,
+                            partitionCount,
+                            config,
+                            /* configVersion= */ 0,
+                            findOrCreateCatalog(deadline))
+                    .withMinLeaderEpoch(previous.map(Topic::getLeaderEpoch).orElse(LeaderEpochs.INITIAL));
             previous = entries.replaceEntry(previous, topic, deadline)
                     ? Optional.of(topic)
                     : entries.readEntry(name, deadline);

@@ -99,7 +99,11 @@ public final class TopicRecovery {
             case DELETING -> Optional.of(new Result.Deleting(entry.name()));
             case DELETED ->
                 reactivateTopic(
-                        latest, changed.reactivate(countPartitions(entry, deadline)), isAbsentFromSource, deadline);
+                        latest,
+                        changed.reactivate(countPartitions(entry, deadline))
+                                .withMinLeaderEpoch(latest.getLeaderEpoch()),
+                        isAbsentFromSource,
+                        deadline);
         };
     }
 

@@ -53,6 +53,28 @@ class TopicCatalogTest {
     private static final byte[] VALUE = new byte[20];
 
     @Test
+    void leaderEpochOfANameNeverDecreases() {
+        runScenario((cluster, node) -> {
+            Topic first = createTopic(node, NAME, TopicConfig.DEFAULT);
+            deleteTopic(node);
+            var _ = createTopic(node, NAME, TopicConfig.DEFAULT);
+            node.catalog.raiseLeaderEpoch(NAME, LeaderEpochs.MIN_LATER_EPOCH, NO_DEADLINE);
+            int epoch = node.catalog.requireTopic(NAME, NO_DEADLINE).getLeaderEpoch();
+            deleteTopic(node);
+
+            assertThat(createTopic(node, NAME, TopicConfig.DEFAULT).getLeaderEpoch())
+                    .isEqualTo(epoch)
+                    .isPositive();
+
+            deleteTopic(node);
+            cluster.recoverSegment(first.getSegmentName(0));
+            assertThat(node.recoverTopic(first)).isInstanceOf(Result.Recovered.class);
+            assertThat(node.catalog.requireTopic(NAME, NO_DEADLINE).getLeaderEpoch())
+                    .isEqualTo(epoch);
+        });
+    }
+
+    @Test
     void reuseOfANameIsDetectedByANodeWhoseClockIsBehind() {
         runScenario((cluster, node) -> {
             Clock clock = cluster.environment.clock();
