@@ -1,5 +1,7 @@
 package io.epochstore.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.StoredVersion;
@@ -7,7 +9,9 @@ import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.ChunkDirectory;
 import io.epochstore.backup.repository.Repository;
+import io.epochstore.backup.repository.Repository.StoredChunk;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Parallel;
@@ -18,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -36,6 +41,7 @@ public final class Pruner {
     private final Repository repository;
     private final Scheduler scheduler;
     private final AtomicLong deletedChunkCount = new AtomicLong();
+    private final Set<Integer> unpromotedGenerations = ConcurrentHashMap.newKeySet();
 
     /** {@code sweepPending} is true if uploads of interrupted backups may remain until a prune that follows the next backup. */
     public record Result(List<Long> droppedBackupIds, long deletedChunkCount, boolean sweepPending) {}
@@ -83,7 +89,7 @@ public final class Pruner {
         boolean isSwept = needsSweep
                 && sweep != Sweep.NEVER
                 && catalog.supersedesAttempts(catalog.attemptNumbers())
-                && new Sweeper(repository, catalog, this::deletePaths).trySweep(() -> false);
+                && new Sweeper(repository, catalog, this::deleteListedChunks).trySweep(() -> false);
         if (isSwept || !catalog.dropped().isEmpty()) {
             catalog.dropped()
                     .forEach(backup -> repository.deleteObjects(repository.listContainerIds().stream()
@@ -117,7 +123,8 @@ public final class Pruner {
             scheduler.sleep(pollInterval);
             return true;
         };
-        if (!interrupted.isEmpty() && new Sweeper(repository, catalog, this::deletePaths).trySweep(awaitNextBackup)) {
+        if (!interrupted.isEmpty()
+                && new Sweeper(repository, catalog, this::deleteListedChunks).trySweep(awaitNextBackup)) {
             var _ = repository.updateCatalog(current -> Optional.of(current)
                     .filter(latest -> !latest.isPromoted())
                     .map(latest -> latest.completePrune(List.of(), interrupted, List.of())));
@@ -154,6 +161,7 @@ public final class Pruner {
      */
     private void deleteVersion(StoredVersion version, Optional<StoredVersion> previousRetained, StoredVersion next) {
         int generation = version.getManifest().generation();
+        verifyNotPromoted(generation);
         boolean isContinued = next.getManifest().generation() == generation;
         Predicate<ChunkKey> isNeeded = key -> previousRetained
                 .filter(previous -> previous.getManifest().generation() == generation && previous.isReferenced(key))
@@ -189,6 +197,23 @@ public final class Pruner {
                     }
                     deletePaths(Lists.transform(keys, directory::formatPath));
                 });
+    }
+
+    /** The catalog that records a promotion can be lost or missed, so the cluster's own objects protect its buckets too. */
+    private void verifyNotPromoted(int generation) {
+        if (!unpromotedGenerations.contains(generation)) {
+            checkArgument(
+                    !repository.hasFormatBucketKey(generation, RestoreIntent.KEY)
+                            && !repository.hasFormatBucketKey(generation, ClusterRecord.KEY),
+                    "generation %s of the repository has been promoted to a cluster, so the repository cannot change",
+                    generation);
+            unpromotedGenerations.add(generation);
+        }
+    }
+
+    private void deleteListedChunks(List<StoredChunk> chunks) {
+        chunks.forEach(chunk -> verifyNotPromoted(chunk.generation()));
+        deletePaths(Lists.transform(chunks, StoredChunk::path));
     }
 
     private void deletePaths(List<String> paths) {

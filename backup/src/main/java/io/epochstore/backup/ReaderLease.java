@@ -8,7 +8,6 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -52,9 +51,10 @@ public final class ReaderLease implements AutoCloseable {
      */
     public static ReaderLease acquire(
             Repository repository, Supplier<Backup> selectBackup, long readerId, Duration timeout) {
-        while (true) {
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
             var lease = new ReaderLease(repository, selectBackup.get(), readerId, timeout);
-            if (lease.tryRegister()) {
+            // Only the creation of a catalog proves that the first selection has missed no later one.
+            if (lease.tryRegister() && (!isFirstAttempt || selectBackup.get().equals(lease.backup))) {
                 return lease;
             }
             lease.close();
@@ -86,8 +86,7 @@ public final class ReaderLease implements AutoCloseable {
     private boolean tryRegister() {
         warnOnFailure(() -> {
             renewMarker();
-            var _ = repository.updateCatalog(
-                    catalog -> catalog.isPromoted() ? Optional.empty() : Optional.of(catalog.incrementNumber()));
+            var _ = repository.renewCatalog();
         });
         if (!repository.readIntactCatalog().backups().contains(backup)) {
             return false;

@@ -28,7 +28,7 @@ final class Sweeper {
     private static final int MAX_PENDING_PAGES = 256;
 
     private final Repository repository;
-    private final Consumer<List<String>> deletePaths;
+    private final Consumer<List<StoredChunk>> deleteChunks;
     private final RetainedReferences references;
     private final Queue<Candidates> pending = new ArrayDeque<>();
     private Catalog catalog;
@@ -36,10 +36,10 @@ final class Sweeper {
     /** The unreferenced chunks of one page of the listing, and the unpublished attempts that can have uploaded them. */
     private record Candidates(List<StoredChunk> chunks, List<Integer> attemptNumbers) {}
 
-    Sweeper(Repository repository, Catalog catalog, Consumer<List<String>> deletePaths) {
+    Sweeper(Repository repository, Catalog catalog, Consumer<List<StoredChunk>> deleteChunks) {
         this.repository = repository;
         this.catalog = catalog;
-        this.deletePaths = deletePaths;
+        this.deleteChunks = deleteChunks;
         references = new RetainedReferences(repository);
     }
 
@@ -73,9 +73,7 @@ final class Sweeper {
         while (!catalog.isPromoted()) {
             while (!pending.isEmpty()
                     && catalog.supersedesAttempts(pending.element().attemptNumbers())) {
-                deletePaths.accept(selectUnreferenced(pending.remove().chunks()).stream()
-                        .map(StoredChunk::path)
-                        .toList());
+                deleteChunks.accept(selectUnreferenced(pending.remove().chunks()));
             }
             if (pending.size() <= maxPendingCount) {
                 return true;

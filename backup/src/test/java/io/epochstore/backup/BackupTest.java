@@ -407,6 +407,67 @@ class BackupTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pruneDeletesNothingOfAPromotedClusterAfterTheLossOfTheLastCatalog(boolean dropsBackup) {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            fixture.cluster.createBackup();
+            fixture.appendChunks(3);
+            Backup backup = fixture.cluster.createBackup();
+            var _ = fixture.site.runCommand("promote", host -> host.promoteBackup(backup, List.of()));
+            Map<String, byte[]> objects = fixture.site.getObjects(TestSite.REPOSITORY);
+            objects.remove(TestSite.REPOSITORY + "/catalog/V"
+                    + fixture.site.snapshotRepository().readCatalog().number());
+            List<String> chunkKeys = objects.keySet().stream()
+                    .filter(key -> key.contains("/chunks/"))
+                    .toList();
+
+            assertThatThrownBy(() -> fixture.site.runCommand(
+                            "prune",
+                            host -> new Pruner(host.openRepository())
+                                    .pruneBackups(
+                                            backups -> backups.subList(0, dropsBackup ? 1 : 0), Pruner.Sweep.ALWAYS)))
+                    .hasMessageContaining("promoted");
+
+            assertThat(objects).containsKeys(chunkKeys.toArray(String[]::new));
+        });
+    }
+
+    @Test
+    void wrong404sHideNeitherTheLatestBackupFromAReaderNorItsStoreFromAPrune() {
+        runScenario(fixture -> {
+            fixture.cluster.createBackup();
+            Backup latest = fixture.cluster.createBackup();
+            String catalogKey = "/catalog/V"
+                    + fixture.site.snapshotRepository().readCatalog().number();
+            var catalogFaultCount = new AtomicInteger(6);
+            var sourceFaultCount = new AtomicInteger(4);
+            fixture.site.store.setFaultInjector(request -> request.operation() == Operation.READ
+                            && ((request.key().endsWith(catalogKey) && catalogFaultCount.getAndDecrement() > 0)
+                                    || (request.key().contains("/sources/") && sourceFaultCount.getAndDecrement() > 0))
+                    ? new StoreFault.ReportAbsent()
+                    : new StoreFault.None());
+
+            Backup selected = fixture.site.runCommand("restore", host -> {
+                Repository repository = host.openRepository();
+                try (var lease = ReaderLease.acquire(
+                        repository,
+                        () -> repository.readIntactCatalog().backups().getLast(),
+                        1,
+                        Duration.ofMinutes(1))) {
+                    return lease.getBackup();
+                }
+            });
+            int sourceCount = fixture.site.runCommand(
+                    "prune",
+                    host -> host.openRepository().getSources().listSources().size());
+
+            assertThat(selected).isEqualTo(latest);
+            assertThat(sourceCount).isOne();
+        });
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"/table/", "/manifests/"})
     void backupSucceedsAfterTheLossOfMetadataOfTheLatestOne(String lostKeyPart) {
         runScenario(fixture -> {

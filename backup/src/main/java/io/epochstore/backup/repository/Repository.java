@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,6 +76,9 @@ public final class Repository {
     private final Rereader rereader;
     private final NumberedRecords catalogs;
     private final SourceRecords sources;
+
+    /** Wrong 404s can end a search early, but not below a catalog with which an update has collided. */
+    private final AtomicInteger highestReadCatalogNumber = new AtomicInteger();
 
     /** By generation, since a store that was rolled back reuses keys. */
     private final Map<Integer, BlockCache> blockCaches = new ConcurrentHashMap<>();
@@ -184,13 +188,13 @@ public final class Repository {
 
     /** Returns a catalog that was the latest at some time during the call. */
     public Catalog readCatalog() {
-        int number = catalogs.findLatestNumber();
+        int number = catalogs.findLatestNumber(highestReadCatalogNumber.get());
         return number == 0 ? Catalog.EMPTY : readCatalog(number).catalog();
     }
 
     /** Like {@link #readCatalog}, but passes over corrupt catalogs, for an operation that changes nothing. The result may lack the latest backups. */
     public Catalog readIntactCatalog() {
-        for (int number = catalogs.findLatestNumber(); number > 0; number--) {
+        for (int number = catalogs.findLatestNumber(highestReadCatalogNumber.get()); number > 0; number--) {
             try {
                 return readCatalog(number).catalog();
             } catch (CorruptObjectException failure) {
@@ -225,6 +229,13 @@ public final class Repository {
         }
     }
 
+    /** Creates an equal successor of the latest catalog unless that is final. Unlike a read, this proves which one is the latest. */
+    public Catalog renewCatalog() {
+        return updateCatalog(
+                        catalog -> catalog.isPromoted() ? Optional.empty() : Optional.of(catalog.incrementNumber()))
+                .orElseGet(this::readCatalog);
+    }
+
     private record StoredCatalog(long token, Catalog catalog) {}
 
     private StoredCatalog readCatalog(int number) {
@@ -232,6 +243,7 @@ public final class Repository {
         return rereader.rereadOnFailure(() -> {
             BinaryReader body = catalogs.readBody(key)
                     .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "catalogs are permanent"));
+            highestReadCatalogNumber.accumulateAndGet(number, Math::max);
             return new StoredCatalog(body.readLong(), Catalog.readFrom(body, number));
         });
     }

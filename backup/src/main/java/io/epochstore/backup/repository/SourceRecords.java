@@ -54,7 +54,7 @@ public final class SourceRecords {
     /** Returns the last confirmed source and the later candidates. The commands of format 9 and earlier have recorded none. */
     public List<Source> listSources() {
         List<Source> sources = new ArrayList<>();
-        for (int number = records.findLatestNumber(); number > 0; number--) {
+        for (int number = records.findLatestNumber(records.findHighestListedNumber()); number > 0; number--) {
             sources.add(readSource(number));
             if (!sources.getLast().isCandidate()) {
                 break;

@@ -65,7 +65,7 @@ final class ClusterRestoreOptions {
             CopyOptions copy,
             ResultPrinter printer) {
         if (promote) {
-            Catalog catalog = repository.readCatalog();
+            Catalog catalog = repository.renewCatalog();
             var promotion = new Promotion(
                     repository,
                     selection.selectBackup(

@@ -21,8 +21,13 @@ public record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind ki
      * read again, and so is the number after it.
      */
     public int findLatestNumber() {
+        return findLatestNumber(0);
+    }
+
+    /** Like {@link #findLatestNumber()}, but searches only above {@code knownNumber}, which has existed. */
+    public int findLatestNumber(int knownNumber) {
         IntPredicate exists = number -> objects.exists(formatKey(number));
-        int latestNumber = 0;
+        int latestNumber = knownNumber;
         while (true) {
             int distance = 1;
             while (exists.test(Math.addExact(latestNumber, distance))) {
@@ -41,7 +46,7 @@ public record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind ki
     }
 
     /** Returns 0 if there is no record. Unlike {@link #findLatestNumber}, it lists, and so passes a gap of any length. */
-    int findHighestListedNumber() {
+    public int findHighestListedNumber() {
         List<Integer> numbers = listNumbers();
         return numbers.isEmpty() ? 0 : numbers.getLast();
     }
