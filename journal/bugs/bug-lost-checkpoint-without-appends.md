@@ -12,8 +12,8 @@ the earlier fix looked only for bytes that the state lacks.
 A higher commit time or serial, or a later seal, deletion, truncation or retention version of a segment, therefore proves the loss. The container is then `DAMAGED`,
 and `repair` salvages the chunk.
 
-**Limit.** The removal of a writer alone is missed if its commit time equals the previous checkpoint's. The writer's row then stays.
+The removal of a writer alone can have the previous checkpoint's commit time. Its tombstone proves the loss if the state has the writer and no listed chunk has that tombstone, since a merge could only repeat it.
 
 **Cost.** The first takeover after an upgrade reads the outputs of an unfinished merge, one at a time.
 
-**Test.** `JournalLossTest.lostCheckpointWithoutAppendsOfAFormat1EpochUndoesNoSeal`.
+**Test.** `JournalLossTest.lostCheckpointWithoutAppendsOfAFormat1EpochUndoesNoSeal` and `lostCheckpointOfAFormat1EpochUndoesNoRemovalOfAWriter`.

@@ -91,7 +91,8 @@ final class DecisionApplier {
 
     /** Must follow the rebuild of the extents, which can still lengthen a suspended segment. */
     void resolveSegments(Decision.Resolve resolve, AttributeTables.Batch attributes) {
-        segments.listLiveSegments().stream()
+        segments.getSegments().stream()
+                .filter(SegmentDraft::keepsBytes)
                 .filter(segment -> segment.getStoredSuspension() != Suspension.NONE
                         && segment.findName().filter(resolve.isSelected()).isPresent())
                 .filter(segment -> resolve.action() != Decision.Action.DELETE
@@ -101,7 +102,9 @@ final class DecisionApplier {
 
     /** Must follow the rebuild of the extents. Has no effect if another repair or this rebuild has added a reason to refuse it. */
     void release(Decision.Release release) {
-        released = segments.listLiveSegments().stream().allMatch(segment -> segment.getSuspension() == Suspension.NONE)
+        released = segments.getSegments().stream()
+                        .filter(SegmentDraft::keepsBytes)
+                        .noneMatch(segment -> segment.toRow().isSuspended())
                 && lostAndFound.listRows().stream().noneMatch(row -> mayBeHeld(row, rules))
                 && (release.discardsLostAndFound() || lostAndFound.listRows().isEmpty());
         if (released) {
@@ -143,6 +146,7 @@ final class DecisionApplier {
         resolvedRows.add(segment.toRow());
         if (resolve.action() == Decision.Action.REOPEN
                 && segment.getSuspension() == Suspension.APPENDS
+                && segment.isLive()
                 && !segment.isSealed()) {
             renewedIds.add(segment.getId());
         }

@@ -288,9 +288,8 @@ final class Rebuild {
                         .map(segment -> FsckReport.SuspendedSegment.of(segment.toRow(), lineage))
                         .toList(),
                 segments.getSegments().stream()
-                        .filter(segment -> segment.isDeleted()
-                                && segment.keepsBytes()
-                                && segment.getSuspension() == Suspension.APPENDS)
+                        .filter(segment ->
+                                segment.isRecoveryUnproved() && segment.getStoredSuspension() == Suspension.NONE)
                         .flatMap(segment -> segment.findName().stream())
                         .toList(),
                 segments.hasLostOperations()

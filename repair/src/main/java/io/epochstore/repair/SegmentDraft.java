@@ -97,6 +97,11 @@ final class SegmentDraft {
         return recorded && !isPurged();
     }
 
+    /** Returns whether the segment is deleted, and its recovery could lack attributes or the last appends. */
+    boolean isRecoveryUnproved() {
+        return isDeleted() && keepsBytes() && getSuspension() == Suspension.APPENDS;
+    }
+
     boolean isSealed() {
         return row.state() == SegmentRow.State.SEALED;
     }
@@ -284,9 +289,12 @@ final class SegmentDraft {
         }
     }
 
-    /** Ends the suspension. */
+    /** Ends the suspension. A deleted segment stays deleted and recoverable. */
     void resolve(Decision.Resolve decision) {
         unproved.clear();
+        if (isDeleted()) {
+            return;
+        }
         if (!decision.keepsRetention() && !row.retention().equals(RetentionPolicy.KEEP_ALL)) {
             row = row.toBuilder().replaceRetention(RetentionPolicy.KEEP_ALL).build();
         }
@@ -300,7 +308,7 @@ final class SegmentDraft {
     /** Returns the repaired row. */
     SegmentRow toRow() {
         SegmentRow.Builder repaired = row.toBuilder()
-                .setSuspension(isDeleted() ? Suspension.NONE : getSuspension())
+                .setSuspension(!isDeleted() || isRecoveryUnproved() ? getSuspension() : Suspension.NONE)
                 .setLastCommitTimeMillis(Math.max(row.lastCommitTimeMillis(), lastExtentTimeMillis));
         if (isPurged()) {
             repaired.setGrace(GracePeriods.NONE);

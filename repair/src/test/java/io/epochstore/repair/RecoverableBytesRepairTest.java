@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -82,7 +83,8 @@ class RecoverableBytesRepairTest {
             fixture.owner.process().kill();
             assertThat(cluster.getObjects().remove(lostKey.format())).isNotNull();
             cluster.runRepair(List.of(lostKey));
-            fixture.replaceOwner();
+            fixture.commitDecision(
+                    new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
             cluster.sleepMillis(2 * period.toMillis());
 
             assertThat(cluster.await(fixture.owner.container().getRules().listRules()))
@@ -186,8 +188,25 @@ class RecoverableBytesRepairTest {
             earlierKeys.forEach(key -> fixture.damageObject(key, InjectedDamage.Kind.DELETE));
 
             assertThat(fixture.repairOnce().uncertainRecoverableNames()).containsExactly("truck");
+
+            assertThatThrownBy(() -> cluster.await(fixture.owner
+                            .container()
+                            .getRemovals()
+                            .exportAttributes(fixture.segmentId, 0, Optional.empty())))
+                    .hasMessageContaining("could not prove the attributes");
+            assertThat(cluster.runFsck().suspendedSegments())
+                    .extracting(FsckReport.SuspendedSegment::name)
+                    .containsExactly("truck");
+            fixture.commitDecision(new Decision.Resolve(_ -> true, Decision.Action.SEAL, /* keepsRetention= */ false));
             assertThat(fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false))
                             .uncertainRecoverableNames())
+                    .isEmpty();
+            assertThat(cluster.await(fixture.owner.container().listSegments("", "", 1)))
+                    .isEmpty();
+            assertThat(cluster.await(fixture.owner
+                            .container()
+                            .getRemovals()
+                            .exportAttributes(fixture.segmentId, 0, Optional.empty())))
                     .isEmpty();
         });
     }

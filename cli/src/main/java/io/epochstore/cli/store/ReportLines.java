@@ -75,8 +75,8 @@ final class ReportLines {
         report.lostRanges().forEach(range -> lines.add(formatLostRange(range)));
         report.suspendedSegments().forEach(segment -> lines.add(formatSuspendedSegment(segment)));
         report.uncertainRecoverableNames()
-                .forEach(name ->
-                        lines.add("UNCERTAIN deleted segment '%s': its recovery may lack attributes or the last appends"
+                .forEach(name -> lines.add(
+                        "UNCERTAIN deleted segment '%s': its recovery may lack attributes or the last appends, and needs 'epochstore repair resolve'"
                                 .formatted(name)));
         if (report.segmentsMayBeMissing()) {
             lines.add("UNCERTAIN container " + report.containerId()

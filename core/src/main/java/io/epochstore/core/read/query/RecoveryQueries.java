@@ -158,6 +158,13 @@ public final class RecoveryQueries {
     public List<Attribute> exportAttributes(long segmentId, long endOffset, Optional<AttributeKey> afterKey) {
         return queries.readLinearizably(snapshot -> {
             SegmentRow segment = requireStoredBytes(snapshot, segmentId, endOffset);
+            // No recovery finishes without this call.
+            if (segment.isDeleted() && segment.isSuspended()) {
+                throw new ContainerException(
+                        ErrorCode.SEGMENT_SUSPENDED,
+                        "a repair could not prove the attributes or the last appends of the deleted segment '%s'; to recover what is stored, run 'epochstore repair resolve --reopen' with its name, and repeat this command"
+                                .formatted(segment.name()));
+            }
             AttributeTables tables = snapshot.tables().getAttributes();
             Iterator<Attribute> attributes = afterKey.map(key -> tables.scanSegment(segment.segmentId(), key))
                     .orElseGet(() -> tables.scanSegment(segment.segmentId()))

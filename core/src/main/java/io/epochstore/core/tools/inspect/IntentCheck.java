@@ -1,6 +1,7 @@
 package io.epochstore.core.tools.inspect;
 
 import com.google.common.collect.Iterators;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.journal.JournalState;
@@ -15,13 +16,18 @@ import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.SalvagedChunk;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.tools.inspect.ContainerInspector.Version;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -95,18 +101,14 @@ public final class IntentCheck {
 
     /** A merge only repeats rows, and a checkpoint derives them from committed log, so none is newer than a complete state. */
     private boolean hasUnknownOperation(TableKey key, Version version) {
-        Iterator<Row> rows;
-        try {
-            rows = SalvagedChunk.read(store, key, new byte[0]).iterateRows();
-        } catch (CorruptObjectException notNeeded) {
-            return false;
-        }
+        Iterator<Row> rows = readRows(key);
         var codec = new RowCodec(store.containerId());
         Snapshot.Counters counters = version.toSnapshot().loadCounters();
         return Iterators.any(
                 rows,
-                row -> !row.isTombstone()
-                        && switch (Table.ofKey(row.getKey())) {
+                row -> row.isTombstone()
+                        ? isUnknownWriterRemoval(row, version)
+                        : switch (Table.ofKey(row.getKey())) {
                             case COUNTERS -> {
                                 long code = Table.decodeField(row.getKey(), 0);
                                 yield (code == Counter.LAST_COMMIT_TIME.getCode()
@@ -119,6 +121,29 @@ public final class IntentCheck {
                                 version.liveLog().isEmpty() && isNewerThanTables(codec.decodeSegment(row), version);
                             default -> false;
                         });
+    }
+
+    private Iterator<Row> readRows(TableKey key) {
+        try {
+            return SalvagedChunk.read(store, key, new byte[0]).iterateRows();
+        } catch (CorruptObjectException notNeeded) {
+            return Collections.emptyIterator();
+        }
+    }
+
+    /** A merge can repeat the tombstone of a writer that was opened again, but only from a listed chunk. */
+    private boolean isUnknownWriterRemoval(Row tombstone, Version version) {
+        byte[] key = tombstone.getKey();
+        if (Table.ofKey(key) != Table.WRITERS || !version.liveLog().isEmpty()) {
+            return false;
+        }
+        var writer = new WriterKey(Table.decodeField(key, 0), Table.decodeField(key, 1), Table.decodeField(key, 2));
+        var tables = new TableStore(store, scheduler, new BlockCache(0), TableSettings.DEFAULT);
+        return !version.toSnapshot().loadWriters(List.of(writer)).isEmpty()
+                && version.journal().tables().stream()
+                        .flatMap(table ->
+                                tables.openView(List.of(table)).scanWithTombstones(key, KeyBound.afterPrefix(key)))
+                        .noneMatch(Row::isTombstone);
     }
 
     private static boolean isNewerThanTables(SegmentRow row, Version version) {

@@ -10,6 +10,7 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
@@ -25,6 +26,7 @@ import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreRequest.Operation;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -176,6 +178,39 @@ class JournalLossTest {
                             && !cluster.await(second.getSegmentInfo(writer.segmentId()))
                                     .sealed();
                     assertThat(isUnsealed).isFalse();
+                });
+    }
+
+    /** The clock steps back, so the removal has the time of the previous checkpoint. */
+    @Test
+    void lostCheckpointOfAFormat1EpochUndoesNoRemovalOfAWriter() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(first, "truck");
+                    cluster.await(first.checkpointNow());
+                    cluster.setNodeClockSkew(Duration.ofHours(-1));
+                    cluster.createSegment(first, "other");
+                    cluster.await(first.checkpointNow());
+                    // A table merge ends before the removal.
+                    cluster.sleepMillis(2000);
+                    cluster.await(first.collectNow());
+                    long startOffset = first.getStatus().hint().journalOffset();
+                    cluster.await(first.removeWriter(
+                            new WriterKey(writer.segmentId(), writer.writerId()), writer.generation()));
+                    cluster.await(first.collectNow());
+                    first.close();
+                    cluster.sleepMillis(1000);
+                    assertThat(cluster.findKeys("/log/")).isEmpty();
+                    truncateJournalInFormat1(cluster, first, startOffset, JournalEdit.AdvanceLog.class::isInstance);
+
+                    Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+                    var _ = second.open(TakeoverHint.NONE);
+                    cluster.sleepMillis(20_000);
+
+                    assertThat(second.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
                 });
     }
 
