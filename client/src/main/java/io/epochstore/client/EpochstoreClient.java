@@ -68,8 +68,8 @@ import org.jspecify.annotations.Nullable;
  * }
  * }</pre>
  *
- * <p>The client follows takeovers and retries until the request timeout, so a caller sees a takeover only as latency.
- * A future fails with an {@link EpochstoreException}. Futures complete on the client's single callback thread: a
+ * <p>The client follows takeovers and retries until the request timeout, so a caller sees a takeover as latency, or rarely as an
+ * {@link OutcomeUnknownException}. A future fails with an {@link EpochstoreException}. Futures complete on the client's single callback thread: a
  * dependent stage that blocks delays all other results, and must not wait for another future of this client.
  * Cancelling or completing a future does not affect its request.
  */
