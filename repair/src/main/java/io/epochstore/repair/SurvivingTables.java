@@ -327,7 +327,12 @@ final class SurvivingTables {
         var salvaged = new AtomicReference<@Nullable SalvagedChunk>();
         boolean listed = chunk.status() == Status.LISTED;
         try {
-            var _ = readChunk(chunk, 0, salvaged::set);
+            var _ = readChunk(chunk, 0, content -> {
+                salvaged.set(content);
+                if (content.isCorrected() && content.getLostRanges().isEmpty()) {
+                    throw new CorruptObjectException(chunk.key(), "its parity has restored all of its rows");
+                }
+            });
         } catch (CorruptObjectException failure) {
             if (listed) {
                 context.addDamage(failure);

@@ -12,6 +12,7 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.DecodedRow;
 import io.epochstore.core.format.metadata.GarbageRow;
 import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,7 +64,11 @@ record InjectedDamage(
         if (kind == Kind.DELETE) {
             cluster.getObjects().remove(keyText);
         } else {
-            bytes[index] ^= 1;
+            if (key instanceof TableKey) {
+                TableFixture.corruptBeyondParity(bytes, index);
+            } else {
+                bytes[index] ^= 1;
+            }
             cluster.getObjects().put(keyText, bytes);
         }
         return damage;

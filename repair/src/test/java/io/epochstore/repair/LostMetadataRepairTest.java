@@ -20,6 +20,7 @@ import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
+import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -336,7 +337,7 @@ class LostMetadataRepairTest {
             cluster.getObjects().keySet().removeIf(stored -> stored.contains("/log/"));
             byte[] bytes = requireNonNull(cluster.getObjects().get(key));
             String text = new String(bytes, ISO_8859_1);
-            bytes[text.indexOf(name, text.indexOf(name) + 1)] ^= 1;
+            TableFixture.corruptBeyondParity(bytes, text.indexOf(name, text.indexOf(name) + 1));
 
             RepairReport report = fixture.repairOnce();
 

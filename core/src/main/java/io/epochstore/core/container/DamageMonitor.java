@@ -152,7 +152,7 @@ final class DamageMonitor {
     static void verifyTable(ContainerStore store, TableKey key) {
         byte[] bytes =
                 store.objects().readBytes(key.format(), ByteRange.all()).orElseThrow(() -> newMissingException(key));
-        TableChunkDecoder.decodeRows(store.clusterId(), key, bytes);
+        TableChunkDecoder.decodeCorrectedRows(store.clusterId(), key, bytes);
     }
 
     private void verifyEpochRecord(EpochKey key, long ownEpoch) {

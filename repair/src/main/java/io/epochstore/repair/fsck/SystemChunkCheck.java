@@ -16,7 +16,6 @@ import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.log.StoredLogHeader;
-import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.tools.inspect.ContainerInspector;
@@ -119,12 +118,7 @@ final class SystemChunkCheck {
     }
 
     private long verifyTableChunk(TableChunkDescriptor table) {
-        // A scan verifies each block that it loads.
-        inspector
-                .getTables()
-                .openView(List.of(table))
-                .scan(table.firstKey(), KeyBound.afterPrefix(table.lastKey()))
-                .forEach(_ -> {});
+        inspector.getTables().verifyChunk(table);
         return 0;
     }
 

@@ -36,7 +36,8 @@ final class BlockIndex {
     }
 
     static BlockIndex decode(TableChunkDescriptor chunk, BinaryReader reader) {
-        BlockIndex index = decode(chunk.key(), chunk.sizeBytes() - chunk.indexSizeBytes(), reader);
+        BlockIndex index =
+                decode(chunk.key(), chunk.sizeBytes() - chunk.indexSizeBytes(), chunk.indexSizeBytes(), reader);
         // Before format 9, bounds among attributes were exact.
         reader.check(
                 Arrays.equals(UserTextRange.widenUpperBound(index.getLastKey()), chunk.lastKey())
@@ -46,22 +47,26 @@ final class BlockIndex {
         return index;
     }
 
-    static BlockIndex decode(TableKey key, int dataSizeBytes, BinaryReader reader) {
+    /** Decodes a footer of {@code footerBytes} at {@code footerOffset}, which directly follows the blocks or their parity. */
+    static BlockIndex decode(TableKey key, int footerOffset, int footerBytes, BinaryReader reader) {
         List<Entry> entries = new ArrayList<>();
         int offset = 0;
         while (reader.hasRemaining()) {
             var entry = new Entry(reader.readBytes(), offset, reader.readVarInt(), reader.readInt());
-            reader.check(entry.sizeBytes() <= dataSizeBytes - offset, "block at offset %s overlaps the index", offset);
+            reader.check(entry.sizeBytes() <= footerOffset - offset, "block at offset %s overlaps the index", offset);
             entries.add(entry);
             offset = entry.getEndOffset();
         }
+        var index = new BlockIndex(key, entries);
         reader.check(
-                offset == dataSizeBytes && !entries.isEmpty(),
-                "index of %s blocks and %s bytes does not match the data size %s",
+                offset > 0
+                        && (offset == footerOffset
+                                || ChunkParity.computeChunkSize(index, footerBytes) - footerBytes == footerOffset),
+                "index of %s blocks and %s bytes does not match its offset %s",
                 entries.size(),
                 offset,
-                dataSizeBytes);
-        return new BlockIndex(key, entries);
+                footerOffset);
+        return index;
     }
 
     byte[] encode() {
@@ -74,6 +79,10 @@ final class BlockIndex {
 
     int getBlockCount() {
         return entries.size();
+    }
+
+    int getDataSizeBytes() {
+        return entries.getLast().getEndOffset();
     }
 
     byte[] getLastKey() {

@@ -9,11 +9,17 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads the indexes and blocks of one container through the cache. Thread-safe.
@@ -22,14 +28,17 @@ import org.jspecify.annotations.Nullable;
  * one owner only, so that stopping an owner cannot fail a read of its successor on the same node.
  */
 final class BlockLoader {
-    /** A chunk of up to this many blocks is read whole: the transfer costs less than a second round trip. */
-    private static final int SMALL_CHUNK_BLOCKS = 8;
+    private static final Logger LOG = LoggerFactory.getLogger(BlockLoader.class);
+
+    /** A chunk of up to this many blocks, one of them parity, is read whole: the transfer costs less than a second round trip. */
+    private static final int SMALL_CHUNK_BLOCKS = 9;
 
     private final ContainerStore store;
     private final Scheduler scheduler;
     private final BlockCache cache;
     private final long smallChunkBytes;
     private final LongScanQueue longScans;
+    private final Set<TableKey> correctedChunks = ConcurrentHashMap.newKeySet();
     private final SingleFlight<TableKey, BlockIndex> indexLoads;
     private final SingleFlight<BlockCache.BlockId, List<Block>> blockLoads;
 
@@ -165,17 +174,81 @@ final class BlockLoader {
         byte[] footer = Arrays.copyOfRange(bytes, bytes.length - chunk.indexSizeBytes(), bytes.length);
         BlockIndex index = BlockIndex.decode(chunk, Envelope.decode(store.clusterId(), chunk.key(), footer));
         if (readWhole) {
-            cache.putBlocks(chunk.key(), 0, index.extractBlocks(0, index.getBlockCount(), bytes));
+            try {
+                cache.putBlocks(chunk.key(), 0, index.extractBlocks(0, index.getBlockCount(), bytes));
+            } catch (CorruptObjectException _) {
+                // Only the readers of the damaged block may fail, so each block is loaded on demand.
+            }
         }
         cache.putIndex(chunk.key(), index);
         return index;
     }
 
-    /** Only the caller can tell a collected chunk from a lost one, so an absent chunk is not read again here. */
+    /** Returns the chunks whose parity a read has needed, and that have not been {@linkplain #forgetChunk replaced}. */
+    Set<TableKey> getCorrectedChunks() {
+        return Collections.unmodifiableSet(correctedChunks);
+    }
+
+    void forgetChunk(TableKey key) {
+        correctedChunks.remove(key);
+        cache.evictChunk(key);
+    }
+
+    /** Throws {@link CorruptObjectException} if any byte of {@code chunk} is damaged, even a correctable one. Blocks. */
+    void verifyChunk(TableChunkDescriptor chunk) {
+        var _ = readExisting(
+                chunk,
+                () -> readWithinBudget(chunk, ByteRange.all(), chunk.sizeBytes(), bytes -> {
+                    TableChunkDecoder.verifyChunk(
+                                    store.clusterId(), chunk.key(), checkLength(chunk, 0, chunk.sizeBytes(), bytes))
+                            .forEach(block -> block.iterateRows().forEachRemaining(_ -> {}));
+                    return cacheIndex(chunk, bytes, /* readWhole= */ true);
+                }));
+    }
+
     private <T> T readRange(TableChunkDescriptor chunk, int startOffset, int endOffset, Function<byte[], T> decode) {
         int length = endOffset - startOffset;
-        return store.rereadOnFailure(() -> readWithinBudget(chunk.key(), startOffset, length)
-                        .map(bytes -> decode.apply(checkLength(chunk, startOffset, length, bytes))))
+        return readExisting(chunk, () -> {
+            try {
+                return readWithinBudget(
+                        chunk,
+                        ByteRange.of(startOffset, length),
+                        length,
+                        bytes -> decode.apply(checkLength(chunk, startOffset, length, bytes)));
+            } catch (CorruptObjectException failure) {
+                if (failure.isRefused()) {
+                    throw failure;
+                }
+                return readCorrectedRange(chunk, startOffset, endOffset, decode, failure);
+            }
+        });
+    }
+
+    /** Reads all of {@code chunk}, and throws {@code failure} unless its parity restores the range. */
+    private <T> Optional<T> readCorrectedRange(
+            TableChunkDescriptor chunk,
+            int startOffset,
+            int endOffset,
+            Function<byte[], T> decode,
+            CorruptObjectException failure) {
+        return readWithinBudget(chunk, ByteRange.all(), 2L * chunk.sizeBytes(), stored -> {
+            try {
+                byte[] corrected = ChunkParity.correctChunk(store.clusterId(), chunk.key(), stored);
+                T result = decode.apply(Arrays.copyOfRange(
+                        checkLength(chunk, 0, chunk.sizeBytes(), corrected), startOffset, endOffset));
+                if (!Arrays.equals(stored, corrected) && correctedChunks.add(chunk.key())) {
+                    LOG.warn("Corrected a table chunk with its parity: {}", failure.getMessage());
+                }
+                return result;
+            } catch (CorruptObjectException _) {
+                throw failure;
+            }
+        });
+    }
+
+    /** Only the caller can tell a collected chunk from a lost one, so an absent chunk is not read again here. */
+    private <T> T readExisting(TableChunkDescriptor chunk, Supplier<Optional<T>> read) {
+        return store.rereadOnFailure(read)
                 .orElseThrow(() ->
                         CorruptObjectException.forMissingObject(chunk.key(), "the journal lists this table chunk"));
     }
@@ -189,12 +262,13 @@ final class BlockLoader {
         return bytes;
     }
 
-    private Optional<byte[]> readWithinBudget(TableKey key, int startOffset, int length) {
-        cache.getLoadBudget().acquireBlocking(length, scheduler);
+    private <T> Optional<T> readWithinBudget(
+            TableChunkDescriptor chunk, ByteRange range, long heapBytes, Function<byte[], T> decode) {
+        cache.getLoadBudget().acquireBlocking(heapBytes, scheduler);
         try {
-            return store.objects().readBytes(key.format(), ByteRange.of(startOffset, length));
+            return store.objects().readBytes(chunk.key().format(), range).map(decode);
         } finally {
-            cache.getLoadBudget().release(length);
+            cache.getLoadBudget().release(heapBytes);
         }
     }
 }

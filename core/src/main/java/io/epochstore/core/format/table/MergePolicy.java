@@ -116,6 +116,20 @@ final class MergePolicy {
         return new MergePlan(unit, unit.getFirst().level(), countOutputs(unit), List.of(), List.of());
     }
 
+    /** Returns a small merge whose inputs include {@code chunk}. */
+    MergePlan planReplacement(TableChunkDescriptor chunk) {
+        int level = chunk.level();
+        if (level == 0) {
+            return planDescent(getLevel(0));
+        }
+        List<TableChunkDescriptor> unit = new SortedRun(getLevel(level))
+                .listMergeUnits().stream()
+                        .filter(candidate -> candidate.contains(chunk))
+                        .findFirst()
+                        .orElseThrow();
+        return new MergePlan(unit, level, countOutputs(unit), List.of(), findDeeperChunks(level));
+    }
+
     private boolean isTooWide(Candidate candidate) {
         return candidate.listOverlapUnits().size() > 1
                 && sumSizeBytes(candidate.overlap()) > (long) settings.levelSizeRatio() * settings.chunkSizeBytes();

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
-/** The blocks of a table chunk that pass verification, and the key ranges of those that do not. Immutable. */
+/** The blocks of a table chunk that are intact or correctable, and the key ranges of the others. Immutable. */
 public final class SalvagedChunk {
     /** The keys from {@code firstKey} to {@code lastKey}, both inclusive. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and the keys are never modified.
@@ -31,7 +31,10 @@ public final class SalvagedChunk {
     private final List<Block> blocks = new ArrayList<>();
     private final List<KeyRange> lostRanges = new ArrayList<>();
 
-    private SalvagedChunk(BlockIndex index, byte[] bytes, byte[] lowerBound) {
+    private final boolean isCorrected;
+
+    private SalvagedChunk(BlockIndex index, byte[] bytes, byte[] lowerBound, boolean isCorrected) {
+        this.isCorrected = isCorrected;
         byte[] firstKey = lowerBound;
         for (int number = 0; number < index.getBlockCount(); number++) {
             BlockIndex.Entry entry = index.getEntry(number);
@@ -50,13 +53,21 @@ public final class SalvagedChunk {
      * Reads the whole chunk {@code key} with one GET. Blocks.
      *
      * @param lowerBound at most the chunk's first row key, which its index does not record
-     * @throws CorruptObjectException if the chunk is absent or its index is damaged
+     * @throws CorruptObjectException if the chunk is absent or no copy of its index is intact
      */
     public static SalvagedChunk read(ContainerStore store, TableKey key, byte[] lowerBound) {
         byte[] bytes = store.objects()
                 .readBytes(key.format(), ByteRange.all())
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "the journal lists this table chunk"));
-        return new SalvagedChunk(TableChunkDecoder.decodeIndex(store.clusterId(), key, bytes), bytes, lowerBound);
+        byte[] corrected = ChunkParity.correctChunk(store.clusterId(), key, bytes);
+        BlockIndex index =
+                ChunkParity.findFooter(store.clusterId(), key, corrected).index();
+        return new SalvagedChunk(index, corrected, lowerBound, !Arrays.equals(bytes, corrected));
+    }
+
+    /** Returns whether the stored object is damaged in a way that may have lost no row. */
+    public boolean isCorrected() {
+        return isCorrected;
     }
 
     public List<KeyRange> getLostRanges() {

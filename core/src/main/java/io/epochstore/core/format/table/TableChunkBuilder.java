@@ -3,11 +3,11 @@ package io.epochstore.core.format.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.PeekingIterator;
-import com.google.common.primitives.Bytes;
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,9 +49,10 @@ public final class TableChunkBuilder {
         finishBlock();
         var index = new BlockIndex(key, entries);
         byte[] footer = Envelope.encode(clusterId, key, index.encode());
-        sections.add(footer);
-        byte[] bytes = Bytes.concat(sections.toArray(byte[][]::new));
+        byte[] bytes = new byte[ChunkParity.computeChunkSize(index, footer.length)];
+        sections.forEach(ByteBuffer.wrap(bytes)::put);
         sections.clear();
+        ChunkParity.writeTrailer(bytes, index, footer);
         return new EncodedChunk(
                 new TableChunkDescriptor(
                         key,

@@ -2,9 +2,7 @@ package io.epochstore.core.format.table;
 
 import com.google.common.collect.Streams;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.TableKey;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -15,27 +13,23 @@ public final class TableChunkDecoder {
 
     /** Verifies the whole object {@code bytes}, and returns its rows and tombstones in key order. */
     public static List<Row> decodeRows(UUID clusterId, TableKey key, byte[] bytes) {
-        BlockIndex index = decodeIndex(clusterId, key, bytes);
-        return index.extractBlocks(0, index.getBlockCount(), bytes).stream()
+        return verifyChunk(clusterId, key, bytes).stream()
                 .flatMap(block -> Streams.stream(block.iterateRows()))
                 .toList();
     }
 
-    static BlockIndex decodeIndex(UUID clusterId, TableKey key, byte[] bytes) {
-        int footerPosition = findFooter(key, bytes);
-        byte[] footer = Arrays.copyOfRange(bytes, footerPosition, bytes.length);
-        return BlockIndex.decode(key, footerPosition, Envelope.decode(clusterId, key, footer));
+    /** Like {@link #decodeRows}, but accepts damage that the chunk's parity corrects. */
+    public static List<Row> decodeCorrectedRows(UUID clusterId, TableKey key, byte[] bytes) {
+        return decodeRows(clusterId, key, ChunkParity.correctChunk(clusterId, key, bytes));
     }
 
-    /** The footer has no length suffix, so this searches backward for an envelope that ends with the object. */
-    private static int findFooter(TableKey key, byte[] bytes) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        for (int position = bytes.length - Envelope.PREFIX_BYTES; position >= 0; position--) {
-            if (buffer.getInt(position) == Envelope.MAGIC
-                    && buffer.getInt(position + Integer.BYTES) == bytes.length - position) {
-                return position;
-            }
+    /** Returns the blocks of {@code bytes}, unless any byte is damaged. */
+    static List<Block> verifyChunk(UUID clusterId, TableKey key, byte[] bytes) {
+        BlockIndex index = ChunkParity.findFooter(clusterId, key, bytes).index();
+        List<Block> blocks = index.extractBlocks(0, index.getBlockCount(), bytes);
+        if (!Arrays.equals(bytes, ChunkParity.correctChunk(clusterId, key, bytes))) {
+            throw new CorruptObjectException(key, "its parity or a copy of its index is damaged; its rows are intact");
         }
-        throw new CorruptObjectException(key, "no footer ends at its size of " + bytes.length + " bytes");
+        return blocks;
     }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,11 @@ public final class TableStore {
                 RunIterator.DEFAULT_READ_AHEAD_BLOCKS);
     }
 
+    /** Reads all of {@code chunk}, and fails for any damage, even if its parity corrects it. */
+    public void verifyChunk(TableChunkDescriptor chunk) {
+        loader.verifyChunk(chunk);
+    }
+
     /** Writes the non-empty {@code batch} as the level-0 chunk {@code key}. */
     public TableChunkDescriptor flush(WriteBatch batch, TableKey key) {
         checkArgument(batch.getRowCount() > 0, "batch for %s is empty", key);
@@ -87,10 +93,13 @@ public final class TableStore {
         return planMerge(chunks, _ -> false);
     }
 
-    /** Returns the most urgent merge that has no damaged input. */
+    /** Returns the most urgent merge that has no damaged input. The last ones replace the chunks that reads had to correct. */
     public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks, Predicate<TableKey> isDamaged) {
-        return new MergePolicy(settings, level1.getFactor(chunks), chunks)
-                .planMerges()
+        var policy = new MergePolicy(settings, level1.getFactor(chunks), chunks);
+        Stream<MergePlan> replacements = chunks.stream()
+                .filter(chunk -> loader.getCorrectedChunks().contains(chunk.key()))
+                .map(policy::planReplacement);
+        return Stream.concat(policy.planMerges(), replacements)
                 .filter(plan -> plan.getInputKeys().stream().noneMatch(isDamaged))
                 .findFirst();
     }
@@ -161,7 +170,7 @@ public final class TableStore {
 
     /** Frees the cache entries of {@code chunks}, after a published merge has replaced them. */
     public void evictChunks(List<TableKey> chunks) {
-        chunks.forEach(cache::evictChunk);
+        chunks.forEach(loader::forgetChunk);
     }
 
     /** A merge consumes its runs at rates in proportion to their sizes, and so divides its read-ahead. */

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.checkpoint;
 
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -123,7 +124,9 @@ public final class Publisher implements AutoCloseable {
         List<TableChunkDescriptor> tables = versions.getCurrent().journal().tables();
         return tableStore.isLevel0Full(tables) && planMerge(tables).isEmpty()
                 ? findDamagedTable(tables)
-                : Optional.ofNullable(publicationFailure);
+                : Optional.ofNullable(publicationFailure)
+                        // Unlike the publication's, the recorded failure does not include the result of an old listing.
+                        .map(failure -> ChunkKey.parse(failure.getKey()).flatMap(context.damage()::findFailure).orElse(failure));
     }
 
     private Optional<CorruptObjectException> findDamagedTable(List<TableChunkDescriptor> tables) {

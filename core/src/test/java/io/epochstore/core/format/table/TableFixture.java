@@ -1,7 +1,10 @@
 package io.epochstore.core.format.table;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.objectstore.RetryPolicy;
@@ -10,6 +13,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.TrackingAllocator;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +56,29 @@ public final class TableFixture {
             environment.scheduler().sleep(Duration.ofMinutes(1));
             fixture.allocator.assertNoLeaks();
         });
+    }
+
+    /** Returns the size of the blocks of the intact table {@code chunk}. */
+    public static int computeDataSize(byte[] chunk) {
+        return Bytes.indexOf(chunk, Ints.toByteArray(Envelope.MAGIC));
+    }
+
+    /**
+     * Damages the intact table {@code chunk} irrecoverably. An {@code offset} in a block flips a bit there, and the bit of the
+     * parity that would restore it. A later one flips a bit in both copies of the index.
+     */
+    public static void corruptBeyondParity(byte[] chunk, int offset) {
+        int dataSize = computeDataSize(chunk);
+        int footerSize = ByteBuffer.wrap(chunk).getInt(dataSize + Integer.BYTES);
+        int paritySize = chunk.length - dataSize - 2 * footerSize;
+        if (offset < dataSize) {
+            chunk[offset] ^= 1;
+            chunk[dataSize + footerSize + offset % paritySize] ^= 1;
+        } else {
+            int footerOffset = Math.floorMod(offset - chunk.length, footerSize);
+            chunk[dataSize + footerOffset] ^= 1;
+            chunk[chunk.length - footerSize + footerOffset] ^= 1;
+        }
     }
 
     /** Replaces the cache with an empty one, as a takeover does. */

@@ -1,5 +1,8 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.metadata.Table;
+import static java.util.Objects.requireNonNull;
+import io.epochstore.knownbug.KnownBug;
 import static io.epochstore.core.container.DamageAssertions.assertServesEpoch;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,7 +19,6 @@ import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -30,6 +32,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lasting damage to a table chunk, which an owner meets after its takeover. */
 class DamagedTableTest {
@@ -166,8 +170,19 @@ class DamagedTableTest {
     void damagedBlockWithTheCountersFailsNoAppendWhoseRowsAreIntact() {
         runScenario(TestConfigs.WITHOUT_CACHES, 1, cluster -> {
             Writer writer = writeSegments(cluster, SEGMENT_COUNT).getLast();
-            // The counters have the lowest key, so they are in the first block.
-            cluster.getObjects().get(findTableKey(cluster))[0] ^= 1;
+            listChunksWithCounters(cluster).forEach(chunk -> chunk[0] ^= 1);
+            Container container = cluster.openContainer("b");
+            assertThat(cluster.readAll(container, writer)).isEqualTo("a");
+
+            assertThat(cluster.append(container, writer.newAppend(2, "b"))).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void uncorrectableBlockWithTheCountersFailsNoAppendWhoseRowsAreIntact() {
+        runScenario(TestConfigs.WITHOUT_CACHES, 1, cluster -> {
+            Writer writer = writeSegments(cluster, SEGMENT_COUNT).getLast();
+            listChunksWithCounters(cluster).forEach(chunk -> TableFixture.corruptBeyondParity(chunk, 0));
             Container container = cluster.openContainer("b");
             assertThat(cluster.readAll(container, writer)).isEqualTo("a");
 
@@ -175,9 +190,46 @@ class DamagedTableTest {
                     cluster.startAppend(container, writer.newAppend(2, "b")).handle((_, failure) -> failure == null));
 
             KnownBug.expectFailure(
-                    "bug-damaged-block-stops-mutations",
+                    "bug-lost-table-chunk-stops-mutations",
                     () -> assertThat(isAcknowledged).isTrue());
         });
+    }
+
+    /** The successor must also checkpoint an inherited log whose rows are in the damaged block, and merge that block. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.3, 0.6, 1})
+    void damagedByteStopsNoMutationAndIsReplaced(double position) {
+        runScenario(TestConfigs.WITHOUT_CACHES, 1, cluster -> {
+            List<Writer> writers = writeSegments(cluster, SEGMENT_COUNT);
+            Container crashed = cluster.openContainer("b");
+            cluster.appendToAll(crashed, writers, 2, "b");
+            crashed.close();
+            for (String key : cluster.findKeys("/table/")) {
+                byte[] bytes = cluster.getObjects().get(key);
+                bytes[(int) (position * (bytes.length - 1))] ^= 1;
+            }
+            assertThat(cluster.runFsck().problems()).isNotEmpty();
+
+            Container container = cluster.openContainer("c");
+            int checkpointCount = 40;
+            for (int index = 0; index < checkpointCount; index++) {
+                cluster.append(container, writers.get(100).newAppend(3 + index, "c"));
+                cluster.await(container.checkpointNow());
+            }
+            cluster.await(container.collectNow());
+
+            assertThat(cluster.readAll(container, writers.get(100))).isEqualTo("ab" + "c".repeat(checkpointCount));
+            assertThat(container.getStatus().isDamaged()).isFalse();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The counters have the lowest keys, so they are in the first block. A row's key follows its two lengths. */
+    private static List<byte[]> listChunksWithCounters(TestCluster cluster) {
+        return cluster.findKeys("/table/").stream()
+                .map(key -> requireNonNull(cluster.getObjects().get(key)))
+                .filter(chunk -> chunk[2] == Table.COUNTERS.encodeKey()[0])
+                .toList();
     }
 
     private static String findTableKey(TestCluster cluster) {
@@ -187,16 +239,17 @@ class DamagedTableTest {
                 .orElseThrow();
     }
 
-    /** Corrupts the last occurrence of a name, which is in its segment row, and returns the intact chunks by key. */
+    /** Corrupts the last occurrence of a name, which is in its segment row, together with its parity, and returns the intact chunks by key. */
     @CanIgnoreReturnValue
     private static Map<String, byte[]> corruptSegmentRow(TestCluster cluster) {
         Map<String, byte[]> intactTables = new HashMap<>();
         for (String key : cluster.findKeys("/table/")) {
             byte[] bytes = cluster.getObjects().get(key);
-            int index = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("truck-100");
+            int index = new String(bytes, 0, TableFixture.computeDataSize(bytes), StandardCharsets.ISO_8859_1)
+                    .lastIndexOf("truck-100");
             if (index >= 0) {
                 intactTables.put(key, bytes.clone());
-                bytes[index] ^= 1;
+                TableFixture.corruptBeyondParity(bytes, index);
             }
         }
         return intactTables;

@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.table.TableFixture;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,7 +79,7 @@ class HeapBoundsTest {
 
                     assertThat(cluster.findKeys("/table/"))
                             .map(key -> cluster.getObjects().get(key))
-                            .allSatisfy(chunk -> assertThat(chunk).hasSizeLessThan(TABLE_WRITE_BYTES / 30));
+                            .allSatisfy(chunk -> assertThat(TableFixture.computeDataSize(chunk)).isLessThan(TABLE_WRITE_BYTES / 30));
                     assertThat(cluster.await(cluster.openContainer("b").append(appends, () -> {})))
                             .hasOnlyElementsOfType(Outcome.Success.class)
                             .isEqualTo(offsets);

@@ -1,5 +1,8 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.table.TableFixture;
+import java.util.HashMap;
+import java.util.Map;
 import static io.epochstore.core.container.DamageAssertions.assertReadFails;
 import static io.epochstore.core.container.DamageAssertions.assertServesEpoch;
 import static io.epochstore.core.container.TestCluster.runScenario;
@@ -63,6 +66,14 @@ class TransientReadErrorTest {
         runScenario(TestConfigs.WITHOUT_CACHES, cluster -> {
             Writer writer = writeSegment(cluster);
             Container container = cluster.openContainer("b");
+            Map<String, byte[]> intactTables = new HashMap<>();
+            if (fault instanceof StoreFault.CorruptResponse) {
+                // The parity would correct the one wrong byte of each response.
+                for (String key : cluster.findKeys("/table/")) {
+                    intactTables.put(key, cluster.getObjects().get(key).clone());
+                    TableFixture.corruptBeyondParity(cluster.getObjects().get(key), 0);
+                }
+            }
             cluster.injectFault(
                     request -> request.operation() == Operation.READ
                             // The ownership probe still gets its answers.
@@ -76,6 +87,7 @@ class TransientReadErrorTest {
             }
             cluster.assertFailure(ErrorCode.UNAVAILABLE, attempts.getFirst());
             cluster.assertFailure(ErrorCode.UNAVAILABLE, attempts.getLast());
+            cluster.getObjects().putAll(intactTables);
             cluster.clearFaults();
 
             assertThat(cluster.append(container, writer.newAppend(3, "c"))).isEqualTo(2);
