@@ -10,7 +10,7 @@
 - **Failed attempts.** The simulated client was first changed to resend without reopening its writers, which only hid the bug. That change is undone.
   Ignoring the size at once failed `BackpressureTest`: a container exceeded its share before it counted as stalled.
 - **Rejected.** A reservation for a refused request needs timeouts, idles the budget until the client resends, and is taken by that client's own reopening.
-- **Cost.** The budget, and a container's share of it, can be exceeded by one request, whose payload is already in memory. If that container then stalls and the
-  request is over half the budget, the node's other containers are refused until it continues or moves.
+- **Cost.** The budget, and a container's share of it, can be exceeded by one request, whose payload is already in memory. A [later fix](bug-stalled-large-request-exhausts-budget.md) keeps
+  it from stopping the node's other containers.
 - **Tests.** `AppendMemoryTest.overlappingSmallRequestsDoNotStarveABatchThatNeedsTheWholeBudget` and `onlyOneRequestExceedsTheLimitWhateverItsSize`,
   `AppendCreditsTest.lightTenantDoesNotBlockAStreamWhoseRequestsExceedTheBudget`, and the simulation's `WideBatchClient`.

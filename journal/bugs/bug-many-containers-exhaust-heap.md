@@ -10,7 +10,7 @@ Removing the threads alone was not enough: the heap then held 25,000 threads of 
 With all of this, one node took over all 4,096 in 87 s on four busy cores. The run still failed, because the emulator then reached its 6 GB.
 The emulator rounds each object up to 16 KiB. With a larger one, 1.5 GB of appends left 2.7 GB in 230,000 objects, log and packs included,
 for which the emulator needs 3.8 to 6.5 GB. The node survived both of two such runs on a loaded machine, and took over everything in 90 and 101 s.
-In the first, the slowest append took 118 s. In the second, 503 of 1.5 million appends exceeded their timeout of 120 s. That slowness is not fixed.
+In the first, the slowest append took 118 s. In the second, 503 of 1.5 million appends exceeded their timeout of 120 s. A [later decision](../decisions/many-takeovers.md) has reduced that slowness.
 
 A smaller case shows why: two nodes with 2,048 containers and 5,000 appends a second shared three cores with the emulator. Each row is one run.
 
@@ -22,7 +22,7 @@ A smaller case shows why: two nodes with 2,048 containers and 5,000 appends a se
 
 The cores carried about 5,000 store requests a second, and the takeovers need 130,000. We estimate that they got a third: each served container commits every 1.28 s with two fence probes, and checkpoints.
 The cluster agent took 14% of the node's CPU time, mostly for statuses. Cheaper statuses did not lower that, so the second change was removed.
-Not built: a longer cycle while takeovers wait. It would halve the time, but a cycle of 5 s is close to the 6 s after which a container counts as stalled.
+Not built then: a longer cycle while takeovers wait. It would halve the time, but a cycle of 5 s is close to the 6 s after which a container counts as stalled.
 
 More containers still ended a node, so each member now announces a limit of one for each 120 KiB of heap (`ContainerLimits`), which placement never exceeds.
 The controller enforces it, and not the host: a host that refuses looks stalled, and would cause moves and exclusions.

@@ -60,6 +60,12 @@ public interface Container extends SegmentStore {
 
     ContainerStatus getStatus();
 
+    /** Returns the state of {@link #getStatus}, at a fraction of its cost. */
+    ContainerStatus.State getState();
+
+    /** Returns the damage of {@link #getStatus}, at a fraction of its cost. */
+    Damage getDamage();
+
     /** Returns a receipt of everything that this instance has acknowledged or returned, unless it has never served. */
     Optional<CommitReceipt> getReceipt();
 

@@ -1,6 +1,7 @@
 package io.epochstore.core.api;
 
 import io.epochstore.objectstore.scheduler.StoreScheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,9 @@ public interface ContainerFactory {
     MemoryBudget getAppendBudget();
 
     IngestPacer getIngestPacer();
+
+    /** Returns the longest time for which an append currently waits until its log chunk is due. */
+    Duration getCommitCycle();
 
     TakeoverUsage getTakeoverUsage();
 

@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.ProgressKey;
+import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.state.epoch.StallDetector;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestClass;
@@ -26,6 +27,7 @@ final class BucketSessions implements StallDetector {
 
     private final StoreSchedulers schedulers;
     private final RetryPolicy retries;
+    private final TakeoverBudget takeovers;
     private volatile BooleanSupplier holdsLastLogCopy = () -> false;
 
     @GuardedBy("this")
@@ -37,7 +39,8 @@ final class BucketSessions implements StallDetector {
     @GuardedBy("this")
     private boolean closed;
 
-    BucketSessions(StoreSchedulers schedulers, RetryPolicy retries) {
+    BucketSessions(StoreSchedulers schedulers, RetryPolicy retries, TakeoverBudget takeovers) {
+        this.takeovers = takeovers;
         this.retries = retries;
         this.schedulers = schedulers;
     }
@@ -65,11 +68,15 @@ final class BucketSessions implements StallDetector {
         holdsLastLogCopy = condition;
     }
 
-    /** Promotes checkpoints while appends are about to wait for them, or {@code isHandoffWaiting}. Confined to the container's executor. */
+    /**
+     * Promotes checkpoints while appends are about to wait for them, or {@code isHandoffWaiting}. A shortage of memory only slows the
+     * appends, so it does not put checkpoints before queued takeovers. Confined to the container's executor.
+     */
     void updatePromotion(double liveLogFraction, MemoryBudget appendBudget, boolean isHandoffWaiting) {
         boolean promoted = isHandoffWaiting
                 || liveLogFraction > PROMOTION_LOG_FRACTION
-                || appendBudget.getFreeBytes() < PROMOTION_FREE_FRACTION * appendBudget.getEffectiveCapacityBytes();
+                || (appendBudget.getFreeBytes() < PROMOTION_FREE_FRACTION * appendBudget.getEffectiveCapacityBytes()
+                        && !takeovers.hasQueuedTakeovers());
         synchronized (this) {
             if (checkpointsPromoted == promoted) {
                 return;

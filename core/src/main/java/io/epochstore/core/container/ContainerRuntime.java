@@ -49,6 +49,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -108,7 +109,8 @@ public final class ContainerRuntime implements ContainerFactory {
         var appendMemory = new AppendMemory(compactionMemory.getAppendBudget());
         compactionMemory.trackContainerCount(appendMemory::getServedContainerCount);
         var schedulers = new StoreSchedulers(buckets::getBucket, environment, config.store());
-        var probeSessions = new BucketSessions(schedulers, RetryPolicy.NONE);
+        var takeoverBudget = new TakeoverBudget(memory.takeoverBytes());
+        var probeSessions = new BucketSessions(schedulers, RetryPolicy.NONE, takeoverBudget);
         this.node = new NodeResources(
                 environment,
                 new BucketRouter(buckets, probeSessions::getSession, environment.scheduler()),
@@ -135,11 +137,11 @@ public final class ContainerRuntime implements ContainerFactory {
                 new RowCacheBudget(memory.rowCacheBytes()),
                 new TableWriteBudget(memory.tableWriteBytes()),
                 MemoryBudget.createStandalone(memory.getCheckpointBytes()),
-                new TakeoverBudget(memory.takeoverBytes()),
+                takeoverBudget,
                 schedulers,
                 new BatchBudget(config.gc()),
                 new PassPermits(),
-                new CommitSchedule(config.commit().policy(), environment),
+                new CommitSchedule(config.commit().policy(), environment, takeoverBudget::hasQueuedTakeovers),
                 new WallClockHistory(environment.clock()),
                 new AtomicReference<>(PartitionGuard.NONE),
                 AttemptIds.createRandom(environment.random()));
@@ -148,6 +150,11 @@ public final class ContainerRuntime implements ContainerFactory {
     @Override
     public IngestPacer getIngestPacer() {
         return node.compactionMemory().getPacer();
+    }
+
+    @Override
+    public Duration getCommitCycle() {
+        return node.commitSchedule().getCycle();
     }
 
     @Override

@@ -44,7 +44,7 @@ final class EpochScope {
         this.witness = witness;
         tasks = new TaskScope(RequestTag.propagateThrough(node.environment().scheduler()));
         environment = node.environment().withScheduler(tasks);
-        sessions = new BucketSessions(node.schedulers(), RetryPolicy.UNLIMITED);
+        sessions = new BucketSessions(node.schedulers(), RetryPolicy.UNLIMITED, node.takeoverBudget());
         damage = new DamageRegistry(containerId, environment.clock());
         objects = new AbsenceTracker(new BucketRouter(node.buckets(), sessions::getSession, tasks));
         store = new ContainerStore(

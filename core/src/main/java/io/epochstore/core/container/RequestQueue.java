@@ -54,6 +54,17 @@ final class RequestQueue {
         }
     }
 
+    /** Fails all requests except handoffs, which wait for the claim. */
+    void failClientRequests(ContainerException error) {
+        drainTo(request -> {
+            if (request.kind() == RequestKind.HANDOFF) {
+                queued.add(request);
+            } else {
+                request.fail().accept(error);
+            }
+        });
+    }
+
     /** Passes each request to {@code dispatcher} once. That may queue it again, or drain the queue itself. */
     void drainTo(Consumer<Request> dispatcher) {
         countBeforeClaim = 0;

@@ -10,6 +10,7 @@ import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
@@ -350,6 +351,16 @@ record SegmentContainer(
     @Override
     public ContainerStatus getStatus() {
         return lifecycle.getStatus();
+    }
+
+    @Override
+    public ContainerStatus.State getState() {
+        return lifecycle.getState();
+    }
+
+    @Override
+    public Damage getDamage() {
+        return lifecycle.getDamage();
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.epochstore.core.container;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Damage;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -49,6 +51,9 @@ final class TakeoverLoop {
         /** Runs if the damage has ended while the attempt still waits for something else. */
         void onDamageEnded();
 
+        /** Runs periodically while the attempt waits for an object that it has failed to read for a minute. */
+        void onObjectUnreadable(ContainerException error);
+
         /** Returns whether the claimed epoch is stalled, and may end. */
         boolean isEpochEvictable(int evictionCount);
 
@@ -74,6 +79,7 @@ final class TakeoverLoop {
     private @Nullable EpochScope claimedScope;
     private volatile @Nullable BlockedTakeover blockedTakeover;
     private long failedClaimCount;
+    private @Nullable String loggedUnreadableKey;
 
     /** How often the container has given up its part of the takeover budget since it last held none. */
     private int evictionCount;
@@ -184,7 +190,6 @@ final class TakeoverLoop {
             if (!attempt.equals(transition)) {
                 return;
             }
-            attempt.getScope().recordTakeoverWait(BLOCKED_CLAIM_CHECK_INTERVAL);
             attempt.getScope()
                     .findBlockingBucket()
                     .filter(_ -> node.buckets().getRecord().getBucketCount() > 1)
@@ -218,6 +223,10 @@ final class TakeoverLoop {
             if (!isClaimed && !scope.equals(transition.getScope())) {
                 return;
             }
+            if (!isClaimed) {
+                scope.recordTakeoverWait(StallDetector.POLL_INTERVAL);
+                scope.findUnreadableObject().objects().forEach(this::reportUnreadableObject);
+            }
             if (isClaimed && account.isEmpty()) {
                 evictionCount = 0;
             } else if (account.isNeededByOthers() && isEvictable(scope)) {
@@ -234,6 +243,15 @@ final class TakeoverLoop {
                 evictIfStalled(scope, hint, elapsed.plus(StallDetector.POLL_INTERVAL));
             }
         });
+    }
+
+    /** The attempt continues, since the object may be intact, and no later epoch may start without it. */
+    private void reportUnreadableObject(Damage.DamagedObject object) {
+        if (!object.key().equals(loggedUnreadableKey)) {
+            loggedUnreadableKey = object.key();
+            LOG.error("Container {} cannot open: {}", containerId, object.cause());
+        }
+        listener.onObjectUnreadable(new ContainerException(ErrorCode.UNAVAILABLE, object.cause()));
     }
 
     private boolean isEvictable(EpochScope scope) {

@@ -57,10 +57,12 @@ final class EpochRecovery {
         this.epochRecord = epochRecord;
 
         journal = new SlotScanner<>(
-                new SlotSequence.Journal(store, scheduler, epochRecord.snapshot()), JournalState.FIRST_SLOT);
+                new SlotSequence.Journal(store, scheduler, epochRecord.snapshot()),
+                JournalState.FIRST_SLOT,
+                account::hasQueuedTakeovers);
         headerLoader = new LogHeaderLoader(store, scheduler, account);
         logSequence = new LogSequence(headerLoader, epochRecord, environment.clock());
-        log = new SlotScanner<>(logSequence, 0);
+        log = new SlotScanner<>(logSequence, 0, account::hasQueuedTakeovers);
     }
 
     long getEpoch() {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -39,6 +40,7 @@ final class SlotScanner<T> {
     private static final int TAIL_SLOT_COUNT = Format.MAX_LIVE_LOG_CHUNKS / 2;
 
     private final SlotSequence<T> sequence;
+    private final BooleanSupplier minimizesRequests;
     private final NavigableMap<Long, T> contents = new TreeMap<>();
     private final NavigableSet<Long> seals = new TreeSet<>();
     private final NavigableMap<Long, CorruptObjectException> corruptions = new TreeMap<>();
@@ -53,7 +55,9 @@ final class SlotScanner<T> {
     /** The owner reported, outside the store, that every slot below this offset is committed. */
     private long reportedOffset;
 
-    SlotScanner(SlotSequence<T> sequence, long startOffset) {
+    /** While {@code minimizesRequests} holds, a scan takes another round instead of reading slots that are probably free. */
+    SlotScanner(SlotSequence<T> sequence, long startOffset, BooleanSupplier minimizesRequests) {
+        this.minimizesRequests = minimizesRequests;
         this.sequence = sequence;
         this.startOffset = startOffset;
     }
@@ -119,7 +123,7 @@ final class SlotScanner<T> {
                 : chooseProbesWithoutHint(origin, limit);
         int resolution = hasHint ? SEARCH_RESOLUTION : FAR_RESOLUTION;
         // The owner usually commits a few slots after its last report. More than this margin cost another round.
-        int hintMargin = Math.min(probeDistance / 2, MAX_HINT_MARGIN);
+        int hintMargin = hasHint && minimizesRequests.getAsBoolean() ? 0 : Math.min(probeDistance / 2, MAX_HINT_MARGIN);
         readSlots(
                 LongStream.concat(
                         chooseLastSlots(origin, slotCount, origin + hintMargin + probeDistance), distantProbes),

@@ -46,6 +46,9 @@ public final class TakeoverBudget {
     /** The rounds of about this many takeovers occupy all of a node's store connections. */
     private static final int SATURATING_TAKEOVER_COUNT = 16;
 
+    /** The checkpoint of a log with so few headers frees little memory, and takes a fifth of the requests of a takeover. */
+    private static final long SMALL_LOG_BYTES = 64 << 10;
+
     private final long capacityBytes;
     private final long maxRunningCount;
 
@@ -80,6 +83,11 @@ public final class TakeoverBudget {
 
     public synchronized TakeoverUsage getUsage() {
         return new TakeoverUsage(usedBytes, queued.size());
+    }
+
+    /** Returns whether takeovers await their admission. */
+    public synchronized boolean hasQueuedTakeovers() {
+        return !queued.isEmpty();
     }
 
     /** Completes futures, so the caller must not hold the monitor. */
@@ -213,13 +221,14 @@ public final class TakeoverBudget {
 
         /**
          * Returns whether the inherited log should wait for an ordinary checkpoint, since reading it back would take
-         * connections from other takeovers. The headers of such logs hold at most an eighth of the budget.
+         * connections from other takeovers. The headers of such logs hold at most an eighth of the budget, or half
+         * of it for logs that are small.
          */
         public boolean tryDeferCheckpoint() {
             synchronized (TakeoverBudget.this) {
                 if (!deferred
                         && running.size() + queued.size() >= SATURATING_TAKEOVER_COUNT
-                        && deferredBytes + chargedBytes <= capacityBytes / 8) {
+                        && deferredBytes + chargedBytes <= capacityBytes / (chargedBytes <= SMALL_LOG_BYTES ? 2 : 8)) {
                     deferred = true;
                     deferredBytes += chargedBytes;
                 }
@@ -261,6 +270,11 @@ public final class TakeoverBudget {
             synchronized (TakeoverBudget.this) {
                 return chargedBytes == 0;
             }
+        }
+
+        /** See {@link TakeoverBudget#hasQueuedTakeovers}. */
+        boolean hasQueuedTakeovers() {
+            return TakeoverBudget.this.hasQueuedTakeovers();
         }
 
         /** Returns whether a step waits for its admission. */

@@ -113,6 +113,11 @@ public final class ContainerHost implements AutoCloseable {
         return cpuMeter;
     }
 
+    /** See {@link ContainerFactory#getCommitCycle}. */
+    public Duration getCommitCycle() {
+        return containerFactory.getCommitCycle();
+    }
+
     public NodeMetrics getMetrics() {
         return metrics;
     }
@@ -239,7 +244,9 @@ public final class ContainerHost implements AutoCloseable {
     /** Returns a report for each container that has found damage. */
     public List<DamageReport> getDamageReports() {
         return streamHosted()
-                .flatMap(supervisor -> supervisor.getStatus().flatMap(DamageReports::createReport).stream())
+                .flatMap(supervisor -> supervisor.getInstance().map(ContainerInstance::getContainer).stream())
+                .filter(container -> !container.getDamage().objects().isEmpty())
+                .flatMap(container -> DamageReports.createReport(container.getStatus()).stream())
                 .toList();
     }
 
@@ -385,7 +392,10 @@ public final class ContainerHost implements AutoCloseable {
 
         @Override
         public void onStateChange() {
-            stateListeners.forEach(Runnable::run);
+            // Each heartbeat lists all containers, so the periodic ones report a long series of takeovers.
+            if (containerFactory.getTakeoverUsage().queuedCount() == 0) {
+                stateListeners.forEach(Runnable::run);
+            }
         }
     }
 }

@@ -54,7 +54,9 @@ final class ContainerInstance {
 
     /** Returns the container's status if it serves. */
     Optional<ContainerStatus> getServingStatus() {
-        return Optional.of(container.getStatus()).filter(status -> status.state() == ContainerStatus.State.SERVING);
+        return container.getState() == ContainerStatus.State.SERVING
+                ? Optional.of(container.getStatus()).filter(status -> status.state() == ContainerStatus.State.SERVING)
+                : Optional.empty();
     }
 
     long sampleLoad(ContainerStatus status) {

@@ -108,10 +108,12 @@ final class ContainerSupervisor {
     }
 
     boolean hasOpenFailure() {
-        return openFailure != null
-                || getStatus()
-                        .filter(status -> status.state() == ContainerStatus.State.DAMAGED)
-                        .isPresent();
+        return openFailure != null || isInState(ContainerStatus.State.DAMAGED);
+    }
+
+    private boolean isInState(ContainerStatus.State state) {
+        ContainerInstance current = instance;
+        return current != null && current.getContainer().getState() == state;
     }
 
     /** See {@link ContainerStatus#isDamaged}. */
@@ -127,10 +129,7 @@ final class ContainerSupervisor {
     /** Returns whether clients wait for this node to open the container, and another node might open it sooner. */
     boolean mustServe() {
         RequestException failure = openFailure;
-        boolean opening = getStatus()
-                .filter(status -> status.state() == ContainerStatus.State.OPENING)
-                .isPresent();
-        return (opening || roles.getRole() == Role.OWNER)
+        return (isInState(ContainerStatus.State.OPENING) || roles.getRole() == Role.OWNER)
                 && !isDamaged()
                 && !importing
                 && (failure == null || failure.getReason() != ErrorReason.DATA_CORRUPTED);

@@ -8,6 +8,7 @@ import io.epochstore.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Decides when the node reads further appends of a tenant, on any transport. The tenant needs its share of the append budget,
@@ -19,6 +20,9 @@ import java.util.function.LongSupplier;
  */
 public final class AppendCredits {
     private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(380).toNanos();
+
+    /** The target exceeds the commit cycle by at least this, since no credit shortens the wait for a tick. */
+    private static final Duration MIN_COMMIT_LATENCY = Duration.ofMillis(60);
 
     /** Bounds the harm to heavy tenants if the store is slow for another reason. */
     private static final long MIN_CREDIT_BYTES = 16 << 20;
@@ -34,6 +38,7 @@ public final class AppendCredits {
 
     private final MemoryBudget budget;
     private final IngestPacer pacer;
+    private final Supplier<Duration> commitCycle;
     private final LongSupplier nanoClock;
     private final SerialExecutor timers;
 
@@ -49,7 +54,13 @@ public final class AppendCredits {
     @GuardedBy("this")
     private boolean isDoublingScheduled;
 
-    public AppendCredits(MemoryBudget budget, IngestPacer pacer, LongSupplier nanoClock, SerialExecutor timers) {
+    public AppendCredits(
+            MemoryBudget budget,
+            IngestPacer pacer,
+            Supplier<Duration> commitCycle,
+            LongSupplier nanoClock,
+            SerialExecutor timers) {
+        this.commitCycle = commitCycle;
         this.budget = budget;
         this.pacer = pacer;
         this.nanoClock = nanoClock;
@@ -117,8 +128,11 @@ public final class AppendCredits {
                 setCredit(Long.MAX_VALUE);
             }
         } else if (creditBytes == Long.MAX_VALUE || startNanos - sampleNanos >= 0) {
-            double factor = Math.clamp(
-                    (double) TARGET_LATENCY_NANOS / Math.max(1, nowNanos - startNanos), 1 / MAX_FACTOR, MAX_FACTOR);
+            long targetNanos = Math.max(
+                    TARGET_LATENCY_NANOS,
+                    commitCycle.get().plus(MIN_COMMIT_LATENCY).toNanos());
+            double factor =
+                    Math.clamp((double) targetNanos / Math.max(1, nowNanos - startNanos), 1 / MAX_FACTOR, MAX_FACTOR);
             long heldBytes = Math.max(MIN_CREDIT_BYTES, budget.findMaxHeldBytes());
             // The held bytes dip after each commit, which must not lower a credit that has done no harm.
             double keptBytes = factor < 1 ? 0 : Math.min((double) creditBytes, MAX_FACTOR * heldBytes);

@@ -87,7 +87,12 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         this.router = router;
         this.append = new AppendMethod(
                 router,
-                new AppendCredits(appendBudget, pacer, router.getMetrics()::getNanoTime, scheduler.newSerialExecutor()),
+                new AppendCredits(
+                        appendBudget,
+                        pacer,
+                        router::getCommitCycle,
+                        router.getMetrics()::getNanoTime,
+                        scheduler.newSerialExecutor()),
                 allocator,
                 flushExecutor,
                 directAppendListener);

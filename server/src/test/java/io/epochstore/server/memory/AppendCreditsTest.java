@@ -20,9 +20,10 @@ class AppendCreditsTest {
 
     private final MemoryBudget budget = MemoryBudget.createStandalone(864 << 20);
     private final Queue<Runnable> timerActions = new ArrayDeque<>();
+    private Duration commitCycle = Duration.ofMillis(160);
     private long nowNanos = BASE_LATENCY_NANOS;
-    private final AppendCredits credits =
-            new AppendCredits(budget, (_, _) -> CompletableFuture.allOf(), () -> nowNanos, new SerialExecutor() {
+    private final AppendCredits credits = new AppendCredits(
+            budget, (_, _) -> CompletableFuture.allOf(), () -> commitCycle, () -> nowNanos, new SerialExecutor() {
                 @Override
                 public void execute(Runnable action) {
                     action.run();
@@ -55,6 +56,19 @@ class AppendCreditsTest {
         assertThat(heavy.whenAvailable(budget.getCapacityBytes())).isCompleted();
         budget.charge(budget.getCapacityBytes());
         assertThat(heavy.whenAvailable(budget.getCapacityBytes())).isNotDone();
+    }
+
+    @Test
+    void waitForTheTickOfALongCycleDoesNotLowerTheCredit() {
+        commitCycle = Duration.ofSeconds(5);
+        long heldBytes = 64 << 20;
+        heavy.spendBytes(heldBytes);
+        budget.charge(heldBytes);
+
+        nowNanos += commitCycle.toNanos() / 2;
+        light.recordCommit(0);
+
+        assertThat(heavy.whenAvailable(REQUEST_BYTES)).isCompleted();
     }
 
     @Test

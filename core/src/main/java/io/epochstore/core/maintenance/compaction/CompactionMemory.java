@@ -36,7 +36,7 @@ public final class CompactionMemory {
     /** A container's fixed heap of about 40 KB, at the weight that the append budget gives to heap. */
     private static final int CONTAINER_BYTES = 256 << 10;
     /** Containers leave appends this fraction of their budget. */
-    private static final int MIN_APPEND_DIVISOR = 8;
+    private static final int MIN_APPEND_DIVISOR = 4;
 
     private final MemoryBudget scanPermits = MemoryBudget.createStandalone(MAX_LARGE_SCANS);
     private final long appendBytes;

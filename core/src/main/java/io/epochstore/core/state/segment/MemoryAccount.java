@@ -5,6 +5,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -17,6 +18,9 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Refused requests have no queue, so smaller ones could exclude a large one indefinitely. Once requests have repeatedly not
  * fitted, their size is therefore ignored: one may exceed these limits, unless they are already reached.
+ *
+ * <p>Such a request would exhaust the budget for as long as its container stalls. So the part of a request above half the budget is
+ * its <em>excess</em>, which the budget does not count. Only one account of a node has an excess, which bounds the total.
  */
 public final class MemoryAccount {
     /** A container is stalled if it has released nothing for this long after a charge, or while its log is evicted and its headers accumulate. */
@@ -30,6 +34,7 @@ public final class MemoryAccount {
     private static final int FREE_PER_STALLED_BYTE = 4;
 
     private final MemoryBudget budget;
+    private final AtomicBoolean isExcessHeld;
     private final Clock clock;
     private final BooleanSupplier sharesNode;
     private final BooleanSupplier isLogEvicted;
@@ -45,8 +50,18 @@ public final class MemoryAccount {
     @GuardedBy("this")
     private OptionalLong lastShortageNanos = OptionalLong.empty();
 
-    public MemoryAccount(MemoryBudget budget, BooleanSupplier sharesNode, BooleanSupplier isLogEvicted, Clock clock) {
+    @GuardedBy("this")
+    private long excessBytes;
+
+    /** All accounts of {@code budget} share {@code isExcessHeld}, which states whether one of them has an excess. */
+    public MemoryAccount(
+            MemoryBudget budget,
+            AtomicBoolean isExcessHeld,
+            BooleanSupplier sharesNode,
+            BooleanSupplier isLogEvicted,
+            Clock clock) {
         this.isLogEvicted = isLogEvicted;
+        this.isExcessHeld = isExcessHeld;
         this.clock = clock;
         this.sharesNode = sharesNode;
         this.budget = budget;
@@ -65,10 +80,15 @@ public final class MemoryAccount {
         long freeShareBytes =
                 previousBytes == 0 || !sharesNode.getAsBoolean() ? Long.MAX_VALUE : shareBytes - previousBytes;
         long overdraftBytes = budget.getCapacityBytes() / 4;
+        long requestExcessBytes =
+                sharesNode.getAsBoolean() ? bytes - Math.max(0, budget.getEffectiveCapacityBytes() / 2) : 0;
         if ((bytes <= freeShareBytes && tryAcquire(bytes, reservedBytes, overdraftBytes))
                 || (freeShareBytes > 0
                         && (!isStalled || previousBytes == 0)
-                        && tryExceedLimit(bytes, overdraftBytes))) {
+                        && tryExceedLimit(bytes, overdraftBytes, requestExcessBytes > 0))) {
+            if (requestExcessBytes > 0 && tryAddExcess(requestExcessBytes)) {
+                budget.release(requestExcessBytes);
+            }
             return true;
         }
         chargedBytes.addAndGet(-bytes);
@@ -79,8 +99,26 @@ public final class MemoryAccount {
         if (bytes != 0) {
             awaitingRelease = false;
             chargedBytes.addAndGet(-bytes);
-            budget.release(bytes);
+            budget.release(bytes - removeExcess(bytes));
         }
+    }
+
+    private synchronized boolean tryAddExcess(long bytes) {
+        if (excessBytes == 0 && isExcessHeld.getAndSet(true)) {
+            return false;
+        }
+        excessBytes += bytes;
+        return true;
+    }
+
+    /** Removes up to {@code maxBytes} of the excess, and returns how many. */
+    private synchronized long removeExcess(long maxBytes) {
+        long removedBytes = Math.min(maxBytes, excessBytes);
+        excessBytes -= removedBytes;
+        if (removedBytes > 0 && excessBytes == 0) {
+            isExcessHeld.set(false);
+        }
+        return removedBytes;
     }
 
     /** Releases what a commit frees. The commit ends a stall even if that is nothing. */
@@ -101,13 +139,14 @@ public final class MemoryAccount {
         return fits;
     }
 
-    private synchronized boolean tryExceedLimit(long bytes, long overdraftBytes) {
+    private synchronized boolean tryExceedLimit(long bytes, long overdraftBytes, boolean hasExcess) {
         long nowNanos = clock.nanoTime();
         if (lastShortageNanos.isEmpty() || nowNanos - lastShortageNanos.getAsLong() > MAX_RESEND_NANOS) {
             firstShortageNanos = nowNanos;
         }
         lastShortageNanos = OptionalLong.of(nowNanos);
         return nowNanos - firstShortageNanos >= EXCESS_DELAY_NANOS
+                && (!hasExcess || excessBytes > 0 || !isExcessHeld.get())
                 && budget.tryAcquireUnlessExhausted(bytes, overdraftBytes);
     }
 

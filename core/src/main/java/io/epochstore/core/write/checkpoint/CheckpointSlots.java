@@ -21,6 +21,9 @@ public final class CheckpointSlots {
     /** So few containers cause no burst that a longer period would not absorb. */
     private static final int MAX_UNSPREAD_CONTAINERS = 3;
 
+    /** Beyond this many containers the period grows, since each checkpoint takes about a dozen store requests. */
+    private static final int MAX_CONTAINERS_PER_PERIOD = 512;
+
     private final Clock clock;
     private final Duration period;
     private final IntSupplier containerCount;
@@ -34,11 +37,17 @@ public final class CheckpointSlots {
         this.containerCount = containerCount;
     }
 
+    /** Returns the factor by which the delays of all timers are extended, so that the node's checkpoint rate is bounded. */
+    int getDelayFactor() {
+        return Math.max(1, Math.ceilDiv(containerCount.getAsInt(), MAX_CONTAINERS_PER_PERIOD));
+    }
+
     /** Replaces the reservation of {@code timer}, and returns its delay, which is at most {@code maxDelay}. */
     synchronized Duration reserveSlot(Object timer, Duration maxDelay) {
         expiryNanosByTimer.remove(timer);
         int count = containerCount.getAsInt();
-        if (count <= MAX_UNSPREAD_CONTAINERS) {
+        // The random first delays of very many containers spread their timers evenly.
+        if (count <= MAX_UNSPREAD_CONTAINERS || count > MAX_CONTAINERS_PER_PERIOD) {
             return maxDelay;
         }
         int totalCapacity = (int) Math.ceil(count * CAPACITY_PER_CONTAINER);

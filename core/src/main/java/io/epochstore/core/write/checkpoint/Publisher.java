@@ -1,8 +1,8 @@
 package io.epochstore.core.write.checkpoint;
 
-import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
@@ -126,7 +126,9 @@ public final class Publisher implements AutoCloseable {
                 ? findDamagedTable(tables)
                 : Optional.ofNullable(publicationFailure)
                         // Unlike the publication's, the recorded failure does not include the result of an old listing.
-                        .map(failure -> ChunkKey.parse(failure.getKey()).flatMap(context.damage()::findFailure).orElse(failure));
+                        .map(failure -> ChunkKey.parse(failure.getKey())
+                                .flatMap(context.damage()::findFailure)
+                                .orElse(failure));
     }
 
     private Optional<CorruptObjectException> findDamagedTable(List<TableChunkDescriptor> tables) {

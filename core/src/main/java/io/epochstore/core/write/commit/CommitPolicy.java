@@ -9,7 +9,7 @@ import java.time.Duration;
  *
  * @param minInterval the shortest period of a container's log chunks, unless they are full; with 0, none waits
  * @param baseInterval the node's cycle, unless it has many active containers
- * @param maxInterval the longest cycle, which takes precedence over {@code nodeCommitsPerSecond}
+ * @param maxInterval the longest cycle for which {@code nodeCommitsPerSecond} alone is a reason
  * @param bytesPerCommit the payload size of a log chunk above which its container writes twice as often
  * @param nodeCommitsPerSecond the limit on a node's log chunks to a slow log, besides those of {@code bytesPerCommit},
  *     and separately on those that it writes early for blocked clients
@@ -30,6 +30,12 @@ public record CommitPolicy(
     private static final Duration DEGRADED_LOG_LATENCY = Duration.ofMillis(80);
 
     static final int PHASE_COUNT = 4;
+
+    /** However many containers are active, a node exceeds {@code nodeCommitsPerSecond} by at most this factor. */
+    private static final int MAX_COMMIT_RATE_FACTOR = 4;
+
+    /** The limits on the commit rate extend the cycle to at most this multiple of {@code maxInterval}. */
+    private static final int MAX_CYCLE_FACTOR = 8;
 
     public CommitPolicy {
         checkArgument(
@@ -54,6 +60,17 @@ public record CommitPolicy(
     /** Returns the period in which a node writes one log chunk for each of its active containers. */
     long computeCycleNanos(int activeContainerCount) {
         return Math.clamp(computeMinCycleNanos(activeContainerCount), baseInterval.toNanos(), maxInterval.toNanos());
+    }
+
+    /**
+     * Returns the cycle that follows one of {@code previousNanos}. It exceeds {@code maxInterval} only if the commits would saturate
+     * the node, or take store requests from takeovers. It then at most doubles, so that appends do not seem to have stopped.
+     */
+    long computeNextCycleNanos(long previousNanos, int activeContainerCount, boolean hasQueuedTakeovers) {
+        long rateLimitedNanos =
+                computeMinCycleNanos(activeContainerCount) / (hasQueuedTakeovers ? 1 : MAX_COMMIT_RATE_FACTOR);
+        long limitNanos = Math.min(2 * previousNanos, MAX_CYCLE_FACTOR * maxInterval.toNanos());
+        return Math.max(computeCycleNanos(activeContainerCount), Math.min(rateLimitedNanos, limitNanos));
     }
 
     /** Returns the period at which the active containers together write {@code nodeCommitsPerSecond} log chunks. */

@@ -41,6 +41,23 @@ class CommitScheduleTest {
                         .isCloseTo(expectedPeriodMillis, withinPercentage(3)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"256, true, 1280", "1024, false, 1280", "2048, false, 2560", "512, true, 2560", "4096, true, 10240"})
+    void cycleLimitsTheCommitRateOfManyContainers(int containerCount, boolean hasQueuedTakeovers, long expectedMillis) {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            node.hasQueuedTakeovers = hasQueuedTakeovers;
+            List<TestContainer> containers = IntStream.range(0, containerCount)
+                    .mapToObj(_ -> new TestContainer(node, 1, 70))
+                    .toList();
+            containers.forEach(TestContainer::submitRequest);
+            node.sleep(Duration.ofMillis(20 * expectedMillis));
+            containers.forEach(container -> container.writeCount = 0);
+            node.sleep(Duration.ofMillis(5 * expectedMillis));
+
+            assertThat(containers).allMatch(container -> container.writeCount == 5);
+        });
+    }
+
     @Test
     void fixedIntervalIgnoresLoadAndLatency() {
         runNode(
@@ -227,11 +244,12 @@ class CommitScheduleTest {
         long tickCount;
         boolean readsOnArrival = true;
         boolean hasFastReads;
+        boolean hasQueuedTakeovers;
 
         TestNode(CommitPolicy policy, Environment environment) {
             this.environment = environment;
             this.startNanos = environment.clock().nanoTime();
-            this.schedule = new CommitSchedule(policy, environment, this);
+            this.schedule = new CommitSchedule(policy, environment, this, () -> hasQueuedTakeovers);
         }
 
         @Override

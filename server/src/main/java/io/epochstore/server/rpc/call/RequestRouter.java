@@ -14,6 +14,7 @@ import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -109,6 +110,10 @@ public final class RequestRouter {
             throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
         }
         return verification.whenComplete((_, _) -> memory.releaseWork(WAITING_REQUEST_BYTES));
+    }
+
+    public Duration getCommitCycle() {
+        return host.getCommitCycle();
     }
 
     public NodeMetrics getMetrics() {

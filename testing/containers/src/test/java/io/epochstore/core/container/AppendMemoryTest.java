@@ -7,9 +7,15 @@ import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.state.segment.MemoryAccount;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AppendMemoryTest {
     private record FixedHolder(long bufferedBytes) implements AppendMemory.LogHolder {
@@ -39,6 +45,45 @@ class AppendMemoryTest {
     }
 
     @Test
+    void selectionAmongManyContainersVisitsFewForEachCheckpoint() {
+        int containerCount = 4096;
+        var memory = new AppendMemory(MemoryBudget.createStandalone(10_000_000));
+        var visitCount = new AtomicLong();
+        long[] bufferedBytes = new long[containerCount];
+        List<AppendMemory.LogHolder> holders = IntStream.range(0, containerCount)
+                .<AppendMemory.LogHolder>mapToObj(index -> new AppendMemory.LogHolder() {
+                    @Override
+                    public long getBufferedBytes() {
+                        visitCount.incrementAndGet();
+                        return bufferedBytes[index];
+                    }
+
+                    @Override
+                    public void schedulePressureCheck() {}
+                })
+                .toList();
+        holders.forEach(memory::addHolder);
+
+        int commitCount = 20 * containerCount;
+        for (int commit = 0; commit < commitCount; commit++) {
+            assertThat(memory.getBudget().tryAcquire(500, 0)).isTrue();
+            bufferedBytes[commit % containerCount] += 500;
+            AppendMemory.LogHolder caller = holders.get(commit % containerCount);
+            memory.selectForCheckpoint(caller)
+                    .filter(selected -> selected.equals(caller)
+                            || memory.selectForCheckpoint(selected).equals(Optional.of(selected)))
+                    .map(holders::indexOf)
+                    .ifPresent(index -> {
+                        assertThat(bufferedBytes[index]).isGreaterThanOrEqualTo(2000);
+                        memory.getBudget().release(bufferedBytes[index]);
+                        bufferedBytes[index] = 0;
+                    });
+        }
+
+        assertThat(visitCount.get() / commitCount).isLessThan(100);
+    }
+
+    @Test
     void containerWithoutLogIsNotSelectedWhileThePoolIsOverdrawn() {
         var memory = new AppendMemory(new MemoryPool(1_000, () -> 1_000).createBudget(1_000, MemoryPool.Priority.LOW));
         var idle = new FixedHolder(0);
@@ -53,7 +98,8 @@ class AppendMemoryTest {
         new Simulation(0).run(environment -> {
             var pool = new MemoryPool(1600, () -> 0);
             MemoryBudget budget = pool.createBudget(1000, MemoryPool.Priority.LOW);
-            var account = new MemoryAccount(budget, () -> false, () -> false, environment.clock());
+            MemoryAccount account =
+                    new AppendMemory(budget).createAccount(() -> false, () -> false, environment.clock());
             assertThat(budget.acquire(900)).isCompleted();
             pool.createBudget(1000, MemoryPool.Priority.HIGH).charge(500);
 
@@ -66,8 +112,8 @@ class AppendMemoryTest {
     @Test
     void overlappingSmallRequestsDoNotStarveABatchThatNeedsTheWholeBudget() {
         new Simulation(0).run(environment -> {
-            var account = new MemoryAccount(
-                    MemoryBudget.createStandalone(1000), () -> false, () -> false, environment.clock());
+            MemoryAccount account = new AppendMemory(MemoryBudget.createStandalone(1000))
+                    .createAccount(() -> false, () -> false, environment.clock());
             long heldBytes = 0;
             int refusalCount = 0;
             for (; refusalCount < 1000; refusalCount++) {
@@ -86,11 +132,39 @@ class AppendMemoryTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {700, 1200, 5000})
+    void stalledRequestOfOverHalfTheBudgetLeavesMemoryToOtherContainers(long requestBytes) {
+        new Simulation(0).run(environment -> {
+            MemoryBudget budget = MemoryBudget.createStandalone(1000);
+            var memory = new AppendMemory(budget);
+            Supplier<MemoryAccount> createAccount =
+                    () -> memory.createAccount(() -> true, () -> false, environment.clock());
+            MemoryAccount stalled = createAccount.get();
+            MemoryAccount healthy = createAccount.get();
+            MemoryAccount secondLarge = createAccount.get();
+            assertThat(stalled.tryCharge(requestBytes)).isTrue();
+            assertThat(secondLarge.tryCharge(5000)).isFalse();
+            environment.scheduler().sleep(Duration.ofSeconds(6));
+
+            assertThat(budget.whenAvailable("tenant", 250)).isCompleted();
+            assertThat(healthy.tryCharge(400)).isTrue();
+            assertThat(secondLarge.tryCharge(5000)).isFalse();
+
+            stalled.release(requestBytes);
+            assertThat(secondLarge.tryCharge(5000)).isTrue();
+            assertThat(budget.getUsedBytes()).isEqualTo(900);
+            secondLarge.release(5000);
+            healthy.release(400);
+            assertThat(budget.getUsedBytes()).isZero();
+        });
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, 1250", "true, 750"})
     void onlyOneRequestExceedsTheLimitWhateverItsSize(boolean sharesNode, long limitBytes) {
         new Simulation(0).run(environment -> {
-            var account = new MemoryAccount(
-                    MemoryBudget.createStandalone(1000), () -> sharesNode, () -> false, environment.clock());
+            MemoryAccount account = new AppendMemory(MemoryBudget.createStandalone(1000))
+                    .createAccount(() -> sharesNode, () -> false, environment.clock());
             assertThat(account.tryCharge(limitBytes - 1)).isTrue();
             assertThat(account.tryCharge(2000)).isFalse();
             assertThat(account.tryCharge(1)).isTrue();

@@ -1,11 +1,9 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.metadata.Table;
-import static java.util.Objects.requireNonNull;
-import io.epochstore.knownbug.KnownBug;
 import static io.epochstore.core.container.DamageAssertions.assertServesEpoch;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,8 +15,10 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;

@@ -1,6 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.table.TableFixture;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -79,7 +79,8 @@ class HeapBoundsTest {
 
                     assertThat(cluster.findKeys("/table/"))
                             .map(key -> cluster.getObjects().get(key))
-                            .allSatisfy(chunk -> assertThat(TableFixture.computeDataSize(chunk)).isLessThan(TABLE_WRITE_BYTES / 30));
+                            .allSatisfy(chunk -> assertThat(TableFixture.computeDataSize(chunk))
+                                    .isLessThan(TABLE_WRITE_BYTES / 30));
                     assertThat(cluster.await(cluster.openContainer("b").append(appends, () -> {})))
                             .hasOnlyElementsOfType(Outcome.Success.class)
                             .isEqualTo(offsets);

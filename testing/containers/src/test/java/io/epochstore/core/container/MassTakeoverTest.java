@@ -9,6 +9,9 @@ import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.runtime.Parallel;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,33 @@ class MassTakeoverTest {
                     cluster.sleepMillis(2000);
                     assertThat(cluster.findKeys("/pack/")).hasSizeBetween(minPackCount, maxPackCount);
                     cluster.sleepMillis(CheckpointSettings.DEFAULT.maxDelay().toMillis());
+                    assertThat(cluster.findKeys("/pack/")).hasSize(containerCount);
+                });
+    }
+
+    @Test
+    void nodeWithManyContainersCheckpointsEachLessOften() {
+        int containerCount = 640;
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    cluster.containerCount = containerCount;
+                    List<Container> containers = Collections.synchronizedList(new ArrayList<>());
+                    openContainers(cluster, "a", containerCount, containers::add);
+                    Parallel.forEach(
+                            cluster.environment.scheduler(),
+                            "append",
+                            containerCount,
+                            containers,
+                            container -> cluster.append(
+                                    container,
+                                    cluster.createSegment(container, "truck").newAppend(1, "x")));
+
+                    long maxDelayMillis = CheckpointSettings.DEFAULT.maxDelay().toMillis();
+                    cluster.sleepMillis(maxDelayMillis);
+                    assertThat(cluster.findKeys("/pack/")).hasSizeLessThan(containerCount / 2);
+                    cluster.sleepMillis(maxDelayMillis + 1000);
                     assertThat(cluster.findKeys("/pack/")).hasSize(containerCount);
                 });
     }

@@ -491,7 +491,7 @@ class PersistentStoreFaultTest {
                 /* seedCount= */ 1,
                 cluster -> {
                     Container first = cluster.openContainer("a");
-                    var _ = storeSegmentChunk(cluster, first, "x");
+                    long segmentId = storeSegmentChunk(cluster, first, "x").segmentId();
                     String key =
                             "c3/E1/journal/O" + (cluster.await(first.handOff()).journalOffset() - 1);
                     cluster.injectFault(
@@ -500,7 +500,17 @@ class PersistentStoreFaultTest {
                             TestCluster.TRANSIENT_FAILURE);
                     Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
                     var takeover = second.open(TakeoverHint.NONE);
+                    var query = second.getSegmentInfo(segmentId);
                     cluster.sleepMillis(300_000);
+                    var mutation = second.sealSegment(segmentId);
+                    cluster.sleepMillis(1000);
+
+                    for (CompletableFuture<?> request : List.of(query, mutation)) {
+                        assertThat(request).isCompletedExceptionally();
+                        assertThat(request.exceptionNow())
+                                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+                                .hasMessageContaining(key);
+                    }
 
                     assertThat(second.getStatus().damage().objects())
                             .extracting(Damage.DamagedObject::key)

@@ -1,8 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.table.TableFixture;
-import java.util.HashMap;
-import java.util.Map;
 import static io.epochstore.core.container.DamageAssertions.assertReadFails;
 import static io.epochstore.core.container.DamageAssertions.assertServesEpoch;
 import static io.epochstore.core.container.TestCluster.runScenario;
@@ -15,12 +12,15 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
