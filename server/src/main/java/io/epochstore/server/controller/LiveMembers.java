@@ -243,13 +243,14 @@ final class LiveMembers {
         suspects.add(member);
     }
 
-    /** Starts the backoff of {@code member}. If {@code mayExclude}, a stall that follows a recent one excludes the member. */
-    void recordStall(long member, boolean mayExclude) {
+    /** Starts the backoff of {@code member}. If {@code mayExclude}, a stall that follows a recent one of another container excludes the member. */
+    void recordStall(long member, int containerId, boolean mayExclude) {
         // The load explains the stall of an overloaded member, and its limit removes that cause.
         if (isOverloaded(member)) {
             return;
         }
-        recordFault(member, Exclusion.STALLED, mayExclude && getState(member).hasStalledRecently(cluster.nowNanos()));
+        boolean followsOther = getState(member).recordStalledContainer(containerId, cluster.nowNanos());
+        recordFault(member, Exclusion.STALLED, mayExclude && followsOther);
     }
 
     /** Starts the backoff of {@code member}, which some clients cannot reach. Excludes it if {@code allStopped} and no append arrives. */

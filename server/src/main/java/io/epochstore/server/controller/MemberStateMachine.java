@@ -40,6 +40,10 @@ final class MemberStateMachine {
 
     private Duration backoff = Duration.ZERO;
     private boolean backoffAfterStall;
+
+    /** The container of the latest stall, or -1 if another controller has observed it. */
+    private int stalledContainerId = -1;
+
     private State state = State.JOINING;
     private State predecessorState = State.JOINING;
     private Suspicion suspicion = Suspicion.NONE;
@@ -176,9 +180,11 @@ final class MemberStateMachine {
         return member == incarnation && backoffAfterStall && backoffPeriod.isRunning(nowNanos);
     }
 
-    /** Returns whether the latest remembered fault is a stall. */
-    boolean hasStalledRecently(long nowNanos) {
-        return backoffAfterStall && !isHistoryExpired(nowNanos);
+    /** Records which container has stalled, and returns whether the latest remembered fault is the stall of another one. */
+    boolean recordStalledContainer(int containerId, long nowNanos) {
+        boolean followsOther = backoffAfterStall && !isHistoryExpired(nowNanos) && containerId != stalledContainerId;
+        stalledContainerId = containerId;
+        return followsOther;
     }
 
     /** Returns whether the process is new and its predecessor failed, so that it may fail in the same way. */

@@ -5,6 +5,7 @@ import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Takes a container from a member on which it does not open or commit. That is faster than the probes, and also covers a
@@ -26,9 +27,8 @@ final class StallPolicy {
     /** A container that this leaves without an owner in {@code next} must be placed. */
     void moveStalledContainers(Assignment.Builder next, LiveMembers members, Observation cluster) {
         for (long member : members.getIncarnations()) {
-            if (hasFailedHandoff(next, member, cluster)) {
-                members.recordStall(member, /* mayExclude= */ false);
-            }
+            findFailedHandoff(next, member, cluster)
+                    .ifPresent(containerId -> members.recordStall(member, containerId, /* mayExclude= */ false));
             if (!cluster.getHealth(member).isStalled()) {
                 continue;
             }
@@ -42,19 +42,20 @@ final class StallPolicy {
     }
 
     /** An owner that has handed off reopens only without a target, so a drain must not choose {@code target} again at once. */
-    private static boolean hasFailedHandoff(Assignment.Builder next, long target, Observation cluster) {
+    private static Optional<Integer> findFailedHandoff(Assignment.Builder next, long target, Observation cluster) {
         return cluster.getReports(target).stream()
                 .filter(report -> report.getState() == HostedContainer.State.FAILED)
                 .map(HostedContainer::getContainerId)
                 .filter(containerId -> cluster.view().getContainer(containerId).getTarget() == target)
-                .anyMatch(containerId -> {
+                .filter(containerId -> {
                     long owner = next.getContainers(containerId).getOwner();
                     return owner != target
                             && cluster.getHealth(owner)
                                     .findContainer(containerId)
                                     .filter(own -> own.getState() == HostedContainer.State.SERVING)
                                     .isEmpty();
-                });
+                })
+                .findFirst();
     }
 
     private void revokeStalledContainers(
@@ -79,7 +80,7 @@ final class StallPolicy {
                 continue;
             }
             history.recordStall();
-            members.recordStall(member, /* mayExclude= */ stallCount == 0);
+            members.recordStall(member, report.getContainerId(), /* mayExclude= */ stallCount == 0);
         }
     }
 }

@@ -57,6 +57,25 @@ class ContainerProgressTest extends ControllerFixture {
     }
 
     @Test
+    void repeatedStallsOfOneContainerExcludeNoMember() {
+        for (int round = 0; round < 2; round++) {
+            Assignment.Builder next = assignment.toBuilder();
+            next.getContainersBuilder(0).setTarget(owners[0] == 2 ? 0 : 2).setPinned(true);
+            assignment = next.build();
+            runForSeconds(5);
+            assertThat(owners[0]).isEqualTo(2);
+
+            stalls = (member, containerId) -> member == 2 && containerId == 0;
+            runForSeconds(7);
+
+            assertThat(owners[0]).isNotEqualTo(2);
+            assertThat(getExclusions()).isEmpty();
+            stalls = (_, _) -> false;
+            runForSeconds(45);
+        }
+    }
+
+    @Test
     void stallsExcludeNoMemberBeyondAThirdOfTheCluster() {
         failures.put(3L, PeerHealth.Missing.REFUSED);
         runForSeconds(1);
