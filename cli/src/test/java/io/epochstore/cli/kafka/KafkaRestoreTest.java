@@ -33,6 +33,8 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +122,8 @@ class KafkaRestoreTest {
             StoreUri restoredStore = store.appendPrefix("restored/");
             String repository = "--repository=" + store.appendPrefix("backups/");
             List<TopicPartition> emptyPartitions = clients.createTopic("empty", 1, Map.of());
+            String unusedTopic =
+                    clients.createTopic("unused", 1, Map.of()).getFirst().topic();
             clients.produceRecords(partitions, 5);
             runCommand("backup", "create", repository, "--store=" + store, "--server=" + clients.bootstrapServers());
             clients.produceRecords(partitions, 5);
@@ -147,12 +151,21 @@ class KafkaRestoreTest {
                 try (var connection = RawKafkaConnection.connect(clients.bootstrapServers())) {
                     // An admin client keeps the epoch of its cached metadata.
                     var end = connection.requestEndOffset(partitions.getFirst(), /* leaderEpoch= */ 0);
+                    assertThat(end.errorCode()).isZero();
                     assertThat(end.offset()).isEqualTo(15);
                     assertThat(end.leaderEpoch()).isEqualTo(-1);
                 }
                 assertThat(pollRecords(consumer, 1).getFirst().offset()).isEqualTo(5);
                 clients.produceRecords(emptyPartitions, 15);
                 assertThat(pollRecords(emptied, 1).getFirst().offset()).isZero();
+                // Clients may have seen a later epoch than the backup has, also of a topic that it lacks.
+                try (var connection = RawKafkaConnection.connect(clients.bootstrapServers())) {
+                    assertThat(readLeaderEpoch(connection, "absent")).isPositive();
+                    while (readLeaderEpoch(connection, unusedTopic) == 0) {
+                        Thread.sleep(200);
+                    }
+                }
+
                 // The client keeps no epoch for a position at which it has not read a record.
                 long idleOffset = pollRecords(idle, 1).getFirst().offset();
                 KnownBug.expectFailure(
@@ -360,6 +373,17 @@ class KafkaRestoreTest {
             }
         }
         return results;
+    }
+
+    /** Creates a missing topic. */
+    private static int readLeaderEpoch(RawKafkaConnection connection, String topic) throws IOException {
+        var query = new MetadataRequestData()
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+        MetadataResponseData.MetadataResponseTopic answer;
+        do {
+            answer = ((MetadataResponseData) connection.callApi(query)).topics().find(topic);
+        } while (answer.partitions().isEmpty());
+        return answer.partitions().getFirst().leaderEpoch();
     }
 
     private static void runCommand(String... arguments) {

@@ -3,6 +3,7 @@ package io.epochstore.kafka.topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.api.AttributeKey;
@@ -36,11 +37,17 @@ final class CatalogEntries {
     /** Has the time at which a name last passed from a deleted topic to an active one, or was deleted while unused, at the hash of that name. */
     private static final long REUSE_NAMESPACE = 3;
 
+    /** Has the lowest leader epoch of all topics, at each id that a restore or a repair has given the segment. */
+    private static final long MIN_EPOCH_NAMESPACE = 4;
+
     private static final long UNKNOWN_ID = -1;
 
     private final SegmentAccess segments;
     private final Clock clock;
     private volatile long knownSegmentId = UNKNOWN_ID;
+
+    /** The latest id of the segment that has replaced an earlier one. */
+    private volatile long forkedSegmentId = UNKNOWN_ID;
 
     CatalogEntries(SegmentAccess segments, Clock clock) {
         this.segments = segments;
@@ -123,6 +130,39 @@ final class CatalogEntries {
                 deadline);
     }
 
+    /**
+     * Returns the leader epoch that all topics must reach under {@code segmentId}, a result of {@link #findSegmentId}. Clients may have seen
+     * later epochs than a restored catalog has, and records of topics that it lacks. The first caller stores its time.
+     */
+    int findMinLeaderEpoch(long segmentId, Deadline deadline) {
+        if (segmentId != forkedSegmentId) {
+            return LeaderEpochs.INITIAL;
+        }
+        List<Integer> stored = readRange(
+                MIN_EPOCH_NAMESPACE,
+                segmentId,
+                segmentId,
+                1,
+                (value, _) -> Ints.fromByteArray(value.toByteArray()),
+                deadline);
+        if (!stored.isEmpty()) {
+            return stored.getFirst();
+        }
+        int epoch = LeaderEpochs.computeNextEpoch(LeaderEpochs.INITIAL, clock.currentTimeMillis());
+        var _ = applyChanges(
+                segmentId,
+                AttributeChanges.newBuilder()
+                        .addConditions(AttributeCondition.newBuilder()
+                                .setNamespaceId(MIN_EPOCH_NAMESPACE)
+                                .setIndex(segmentId))
+                        .addPuts(AttributePut.newBuilder()
+                                .setNamespaceId(MIN_EPOCH_NAMESPACE)
+                                .setIndex(segmentId)
+                                .setValue(ByteString.copyFrom(Ints.toByteArray(epoch)))),
+                deadline);
+        return epoch;
+    }
+
     /** Returns false if the entry is not {@code expected}. */
     boolean raiseLeaderEpoch(Topic expected, int minEpoch, Deadline deadline) {
         return replaceEntry(
@@ -137,6 +177,9 @@ final class CatalogEntries {
         }
         var found = segments.findSegment(KafkaSegments.CATALOG_NAME, deadline);
         if (found.isPresent()) {
+            if (found.get().hasFork()) {
+                forkedSegmentId = found.get().getSegmentId();
+            }
             knownSegmentId = found.get().getSegmentId();
             return OptionalLong.of(found.get().getSegmentId());
         }

@@ -74,6 +74,10 @@ public final class TopicCatalog {
                 previous = entries.readEntry(name, deadline);
                 continue;
             }
+            long catalogId = findOrCreateCatalog(deadline);
+            int minEpoch = Math.max(
+                    previous.map(Topic::getLeaderEpoch).orElse(LeaderEpochs.INITIAL),
+                    entries.findMinLeaderEpoch(catalogId, deadline));
             Topic topic = new Topic(
                             name,
                             environment.random().nextLong(),
@@ -81,8 +85,8 @@ public final class TopicCatalog {
                             partitionCount,
                             config,
                             /* configVersion= */ 0,
-                            findOrCreateCatalog(deadline))
-                    .withMinLeaderEpoch(previous.map(Topic::getLeaderEpoch).orElse(LeaderEpochs.INITIAL));
+                            catalogId)
+                    .withMinLeaderEpoch(minEpoch);
             previous = entries.replaceEntry(previous, topic, deadline)
                     ? Optional.of(topic)
                     : entries.readEntry(name, deadline);

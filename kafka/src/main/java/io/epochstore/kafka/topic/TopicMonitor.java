@@ -6,6 +6,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.host.RequestException;
 import io.grpc.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,7 +115,13 @@ public final class TopicMonitor implements AutoCloseable {
         }
         Deadline deadline = Deadline.after(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         List<Difference> differences = new ArrayList<>();
+        List<String> outdatedNames = new ArrayList<>();
+        int minEpoch = findMinLeaderEpoch(deadline);
         catalog.forEachTopic(deadline, topic -> {
+            if (topic.getLeaderEpoch() < minEpoch
+                    && running.containsKey(getContainerOfName.applyAsInt(topic.getSegmentName(0)))) {
+                outdatedNames.add(topic.name());
+            }
             BitSet agreeing = found.getAgreeingIndexes(topic);
             List<Integer> indexes = topic.listPartitionIndexes().stream()
                     .filter(index -> {
@@ -130,6 +137,22 @@ public final class TopicMonitor implements AutoCloseable {
         forEachIgnoringFailures(
                 differences,
                 difference -> catalog.reconcilePartitions(difference.topic(), difference.indexes(), deadline));
+        // librdkafka follows no change of a leader while the epoch is below one that it has seen before a restore.
+        forEachIgnoringFailures(outdatedNames, name -> catalog.raiseLeaderEpoch(name, minEpoch, deadline));
+    }
+
+    /** A suspended catalog refuses to store it, which must not stop the other work. */
+    private int findMinLeaderEpoch(Deadline deadline) {
+        CatalogEntries entries = catalog.getEntries();
+        try {
+            return entries.findSegmentId(deadline).stream()
+                    .mapToInt(id -> entries.findMinLeaderEpoch(id, deadline))
+                    .findFirst()
+                    .orElse(LeaderEpochs.INITIAL);
+        } catch (RequestException refusal) {
+            LOG.debug("The lowest leader epoch of the Kafka topics is unavailable", refusal);
+            return LeaderEpochs.INITIAL;
+        }
     }
 
     private void listPartitions(Container container, FoundPartitions found) {
