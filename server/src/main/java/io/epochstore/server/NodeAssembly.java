@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.server.rpc.WitnessPeerClient;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
@@ -70,6 +71,7 @@ public final class NodeAssembly {
     private final StoreMonitor storeMonitor;
     private final BlockCache blockCache;
     private final NodeWitness witness;
+    private final WitnessPeerClient witnessPeers;
     private final PeerClient peerClient;
     private final AdminService adminService;
     private final HostContext context;
@@ -96,8 +98,11 @@ public final class NodeAssembly {
         this.storeMonitor =
                 new StoreMonitor(cluster, platform.buckets(), platform.bucketConnector(), environment, registry);
         var coordinator = new Coordinator(platform.zooKeeper(), environment, clusterId, cluster.containerCount(), self);
+        this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
+        this.witnessPeers = new WitnessPeerClient(self, coordinator::getView, platform.peerChannels(), peerClient);
         this.witness = NodeWitness.start(
                 coordinator.getWitnessStore(),
+                witnessPeers,
                 environment,
                 () -> storeMonitor.getBuckets().estimateTimesMillis().getMax());
         new WitnessMetrics(witness).bindTo(registry);
@@ -106,7 +111,6 @@ public final class NodeAssembly {
         this.blockCache = containers.getBlockCache();
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
-        this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
         this.clockKeeper = new ClockHistoryKeeper(containers, storeMonitor.getBuckets(), cluster, environment);
         var clockHistory = new ClockHistoryExchange(containers, peerClient);
         this.identity = new IdentityGuard(
@@ -136,7 +140,7 @@ public final class NodeAssembly {
                 clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, retentionBarrier, identity);
         var readComparison = new ReadComparison(context, host, storeMonitor, peerClient, environment.random());
         var peerService = new PeerService(
-                host, adminService, coordinator, identity, clockHistory, retentionBarrier, readComparison, scheduler);
+                host, adminService, coordinator, identity, clockHistory, retentionBarrier, readComparison, witness, scheduler);
         this.routingService = new RoutingService(clusterId, coordinator, routingTable, clientActivity);
         var forwarder = new CallForwarder(
                 clusterId,
@@ -249,6 +253,7 @@ public final class NodeAssembly {
         clockKeeper.close();
         host.close();
         witness.close();
+        witnessPeers.close();
     }
 
     ExtensionProvider.NodeServices getExtensionServices(NodePlatform platform, long heapBytes) {

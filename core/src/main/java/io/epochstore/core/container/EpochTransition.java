@@ -1,5 +1,7 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.layout.WitnessResult;
+import io.epochstore.core.witness.SuccessorProbe;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
@@ -220,7 +222,9 @@ final class EpochTransition {
     /** Blocks until the witness has {@code version}. That of the first slot registers the claim. */
     private void witnessVersion(JournalState version) {
         var position = new TakeoverHint(version.epoch(), version.offset() + 1, 0, takeover.getAttemptId());
-        tasks.await(scope.getWitness().recordPosition(position));
+        if (tasks.await(scope.getWitness().recordPosition(position)) == WitnessResult.UNAVAILABLE) {
+            SuccessorProbe.throwIfSuperseded(scope.getStore(), tasks, version.epoch());
+        }
     }
 
     private Lineage loadLineage(JournalState journal) {

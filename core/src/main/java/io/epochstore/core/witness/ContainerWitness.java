@@ -52,8 +52,8 @@ public interface ContainerWitness {
      * Records a lower bound of the committed position. The object store must already have confirmed the claim and all slots
      * below the offsets.
      *
-     * @return completes when the owner may acknowledge those slots: once a request that began after this call has recorded them, or once a fresh request to the
-     *     witness has failed. Fails with {@link FencedException} if the epoch is revoked or has another claimant
+     * @return completes when the owner may acknowledge those slots: once a request that began after this call has recorded them, or, if a fresh request to the
+     *     witness has failed, once the peers have them or have failed too. After {@link WitnessResult#UNAVAILABLE}, the owner needs a {@link SuccessorProbe}. Fails with {@link FencedException} if the epoch is revoked or has another claimant
      */
     CompletableFuture<WitnessResult> recordPosition(TakeoverHint position);
 

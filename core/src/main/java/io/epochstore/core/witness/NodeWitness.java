@@ -1,5 +1,8 @@
 package io.epochstore.core.witness;
 
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.HashMap;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
@@ -24,14 +27,19 @@ public final class NodeWitness implements Witness, AutoCloseable {
     private static final int LOGGED_ATTEMPT = 30;
 
     private final WitnessStore store;
+    private final WitnessPeers peers;
+    private final PeerQuorum quorum;
     private final PositionWriter writer;
+    private final PeerRecords peerRecords = new PeerRecords();
 
     /** By container, the latest record that a takeover has read. A damaged container has no owner that would restore it. */
     private final Map<Integer, WitnessRecord> readRecords = new ConcurrentHashMap<>();
 
-    private NodeWitness(WitnessStore store, PositionWriter writer) {
+    private NodeWitness(WitnessStore store, WitnessPeers peers, Environment environment, LongSupplier storeClock) {
         this.store = store;
-        this.writer = writer;
+        this.peers = peers;
+        this.quorum = new PeerQuorum(peers);
+        this.writer = new PositionWriter(store, quorum, environment, storeClock);
     }
 
     /**
@@ -39,10 +47,29 @@ public final class NodeWitness implements Witness, AutoCloseable {
      *
      * @param storeClock the latest estimate of the buckets' times in milliseconds, or {@link Long#MIN_VALUE} if there is none
      */
-    public static NodeWitness start(WitnessStore store, Environment environment, LongSupplier storeClock) {
-        var writer = new PositionWriter(store, environment, storeClock);
-        writer.start();
-        return new NodeWitness(store, writer);
+    public static NodeWitness start(WitnessStore store, WitnessPeers peers, Environment environment, LongSupplier storeClock) {
+        var witness = new NodeWitness(store, peers, environment, storeClock);
+        witness.writer.start();
+        return witness;
+    }
+
+    /**
+     * Applies the positions and revocations in {@code records} to this node's memory, and returns what it then knows about those
+     * containers. Returns empty if {@code restoreCount} is not that of this node. Does not block.
+     */
+    public Optional<Map<Integer, WitnessRecord>> exchangeRecords(long restoreCount, Map<Integer, WitnessRecord> records) {
+        if (restoreCount != store.getRestoreCount()) {
+            return Optional.empty();
+        }
+        Map<Integer, WitnessRecord> merged = new HashMap<>();
+        records.forEach((containerId, received) -> merged.put(
+                containerId,
+                peerRecords.mergeRecord(
+                        containerId,
+                        received.restrictToRestore(restoreCount),
+                        peers.getAssignedPosition(containerId)
+                                .merge(writer.getAcknowledgedPosition(containerId, restoreCount)))));
+        return Optional.of(merged);
     }
 
     @Override
@@ -75,7 +102,23 @@ public final class NodeWitness implements Witness, AutoCloseable {
 
         @Override
         public Revocation revokeEpoch(long epoch, Scheduler tasks) {
-            return revokeEpoch(epoch, own -> own.epoch() == epoch, tasks);
+            var held = new AtomicReference<>(TakeoverHint.NONE);
+            CompletableFuture<?> revokedInPeers = revokeInPeers(epoch, held);
+            Revocation revocation = revokeEpoch(epoch, own -> own.epoch() == epoch, tasks);
+            var _ = tasks.awaitCompletion(revokedInPeers, PeerQuorum.TIMEOUT);
+            TakeoverHint position = held.get().merge(revocation.position());
+            // The next attempt of a damaged container writes it to the witness.
+            var _ = rememberRecord(new WitnessRecord(restoreCount, position, 0));
+            return new Revocation(position, revocation.isRecorded());
+        }
+
+        /** Merges into {@code held} the positions that the owner has sent to its peers instead of the witness. */
+        private CompletableFuture<?> revokeInPeers(long epoch, AtomicReference<TakeoverHint> held) {
+            var revocation = Map.of(containerId, new WitnessRecord(restoreCount, TakeoverHint.NONE, epoch));
+            Consumer<Map<Integer, WitnessRecord>> mergeResponse = response -> held.accumulateAndGet(
+                    response.getOrDefault(containerId, WitnessRecord.EMPTY).position(), TakeoverHint::merge);
+            exchangeRecords(restoreCount, revocation).ifPresent(mergeResponse);
+            return quorum.sendRevocations(restoreCount, revocation, mergeResponse);
         }
 
         @Override
@@ -133,7 +176,10 @@ public final class NodeWitness implements Witness, AutoCloseable {
 
         /** Returns the content of {@code register}, with the position that this node has read earlier if that is later. */
         private WitnessRecord mergeReadRecords(Register register) {
-            WitnessRecord current = register.content().restrictToRestore(restoreCount);
+            return rememberRecord(register.content().restrictToRestore(restoreCount));
+        }
+
+        private WitnessRecord rememberRecord(WitnessRecord current) {
             return readRecords.merge(
                     containerId,
                     current,
@@ -168,9 +214,13 @@ public final class NodeWitness implements Witness, AutoCloseable {
             }
         }
 
-        /** The witness may still lack this node's own position. */
+        /**
+         * The witness may still lack this node's own position. Without the one that has rejected it, a superseded owner would reopen in
+         * a store that has lost the takeover, until its epoch exceeds the successor's.
+         */
         private TakeoverHint mergeOwnPosition(Optional<TakeoverHint> recorded) {
-            return recorded.map(getOwnPosition()::merge).orElseGet(this::getOwnPosition);
+            TakeoverHint known = getOwnPosition().merge(writer.getRejectingPosition(containerId, restoreCount));
+            return recorded.map(known::merge).orElse(known);
         }
 
         private TakeoverHint getOwnPosition() {

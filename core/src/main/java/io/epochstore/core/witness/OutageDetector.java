@@ -28,6 +28,7 @@ final class OutageDetector {
     private long tickNanos;
     private long tickStoreMillis = Long.MIN_VALUE;
     private long tickWallMillis;
+    private long pauseCount;
     private int remainingReconnectionTicks;
     private boolean batchRunning;
     private int silentTickCount;
@@ -45,7 +46,12 @@ final class OutageDetector {
     }
 
     void onTick() {
-        remainingReconnectionTicks = isTickOverdue() ? RECONNECTION_TICKS : Math.max(0, remainingReconnectionTicks - 1);
+        if (isTickOverdue()) {
+            pauseCount++;
+            remainingReconnectionTicks = RECONNECTION_TICKS;
+        } else if (remainingReconnectionTicks > 0) {
+            remainingReconnectionTicks--;
+        }
         tickNanos = clock.nanoTime();
         tickWallMillis = clock.currentTimeMillis();
         hasStoreClockRisenInOutage = hasFailed() && (hasStoreClockRisenInOutage || hasStoreClockRisen());
@@ -82,6 +88,11 @@ final class OutageDetector {
 
     boolean permitsFallback() {
         return hasFailed() && !hasPausedRecently();
+    }
+
+    /** Returns the number of pauses before the latest tick. */
+    long getPauseCount() {
+        return pauseCount;
     }
 
     boolean hasPausedRecently() {

@@ -22,7 +22,9 @@ final class OwnedPosition {
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private WitnessRecord requested = WitnessRecord.EMPTY;
     private WitnessRecord acknowledged = WitnessRecord.EMPTY;
+    private WitnessRecord latestRejection = WitnessRecord.EMPTY;
     private long requestSerial;
+    private long confirmedPauseCount;
     private boolean rejected;
     private @Nullable Register cachedRegister;
 
@@ -54,6 +56,15 @@ final class OwnedPosition {
             rejectClaim(requested, completions);
             requested = requested.restrictToRestore(restoreCount);
         }
+    }
+
+    /** Records that the witness or a quorum of peers has accepted a request that began after {@code pauseCount} pauses of the node. */
+    void recordConfirmation(long pauseCount) {
+        confirmedPauseCount = Math.max(confirmedPauseCount, pauseCount);
+    }
+
+    boolean isConfirmedAfter(long pauseCount) {
+        return confirmedPauseCount >= pauseCount;
     }
 
     boolean hasWaiters() {
@@ -106,8 +117,18 @@ final class OwnedPosition {
         return releasedCount;
     }
 
-    /** Fails all current and later commits of {@code claim}, which {@link #getRequested} has returned. */
-    void rejectClaim(WitnessRecord claim, List<Runnable> completions) {
+    /** Returns the latest position in the records that have rejected a claim of this node. */
+    TakeoverHint getRejectingPosition(long restoreCount) {
+        return latestRejection.restrictToRestore(restoreCount).position();
+    }
+
+    /** Fails all current and later commits of {@code claim}, which {@link #getRequested} has returned, and which {@code held} does not accept. */
+    void recordRejection(WitnessRecord claim, WitnessRecord held, List<Runnable> completions) {
+        latestRejection = latestRejection.withPosition(held.restoreCount(), held.position());
+        rejectClaim(claim, completions);
+    }
+
+    private void rejectClaim(WitnessRecord claim, List<Runnable> completions) {
         if (isCurrentClaim(claim)) {
             rejected = true;
             FencedException fenced = newFencedException(claim.position());

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Writes the positions of a node's containers in one conditional batch at a time. During an outage it releases the commits
- * unrecorded, and keeps repeating the batch with their latest positions. Thread-safe.
+ * Writes the positions of a node's containers in one conditional batch at a time. During an outage the {@link
+ * PeerFallback} releases the commits, and this class keeps repeating the batch with their latest positions. Thread-safe.
  */
 final class PositionWriter {
     static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -48,6 +48,7 @@ final class PositionWriter {
             OwnedPosition owned,
             WitnessRecord requested,
             long serial,
+            long pauseCount,
             boolean awaited,
             @Nullable Register cached) {}
 
@@ -55,6 +56,7 @@ final class PositionWriter {
     private record Update(Write write, Register next, boolean changes) {}
 
     private final WitnessStore store;
+    private final PeerQuorum quorum;
     private final Environment environment;
     private final Scheduler scheduler;
     private final SerialExecutor tickExecutor;
@@ -64,25 +66,29 @@ final class PositionWriter {
 
     // Guarded by this.
     private final OutageDetector outage;
+    private final PeerFallback fallback;
     private final Map<Integer, OwnedPosition> positions = new LinkedHashMap<>();
     private final Set<OwnedPosition> unwritten = new LinkedHashSet<>();
     private boolean writing;
     private boolean closed;
     private boolean resetPending;
+    private boolean peerCheckPending;
     private boolean fallbackLogged;
     private long sessionCount;
     private long batchStartNanos;
     private long batchCount;
-    private long fallbackCount;
+    private long checkedPauseCount;
     private long commitCount;
     private long waitNanos;
 
-    PositionWriter(WitnessStore store, Environment environment, LongSupplier storeClock) {
+    PositionWriter(WitnessStore store, PeerQuorum quorum, Environment environment, LongSupplier storeClock) {
         this.store = store;
+        this.quorum = quorum;
         this.environment = environment;
         scheduler = environment.scheduler();
         tickExecutor = scheduler.newSerialExecutor();
         outage = new OutageDetector(environment.clock(), storeClock);
+        fallback = new PeerFallback(quorum, store, outage, this::runLocked);
         batchStartNanos = environment.clock().nanoTime();
     }
 
@@ -94,6 +100,7 @@ final class PositionWriter {
     /** Stops writing. No waiting commit is released afterwards. */
     synchronized void close() {
         closed = true;
+        fallback.close();
     }
 
     /** See {@link ContainerWitness#recordPosition}. */
@@ -115,6 +122,10 @@ final class PositionWriter {
         return getOwnedPosition(containerId).getAcknowledged(restoreCount);
     }
 
+    synchronized TakeoverHint getRejectingPosition(int containerId, long restoreCount) {
+        return getOwnedPosition(containerId).getRejectingPosition(restoreCount);
+    }
+
     long getSession() {
         return session;
     }
@@ -128,7 +139,7 @@ final class PositionWriter {
     }
 
     synchronized WitnessStatus getStatus() {
-        return new WitnessStatus(batchCount, fallbackCount, commitCount, waitNanos);
+        return new WitnessStatus(batchCount, fallback.getReleasedCount(), commitCount, waitNanos);
     }
 
     private synchronized void recordWait(long nanos) {
@@ -143,6 +154,7 @@ final class PositionWriter {
     /** Registers that have returned to an earlier state repeat their versions, and lack the positions of idle containers too. */
     private synchronized void rewritePositions() {
         resetPending = true;
+        peerCheckPending = true;
         startSession();
         positions.values().forEach(this::scheduleWrite);
     }
@@ -160,6 +172,7 @@ final class PositionWriter {
             if (!closed) {
                 var _ = tickExecutor.schedule(OutageDetector.TICK_INTERVAL, this::onTick);
                 outage.onTick();
+                fallback.onTick();
                 releaseDuringOutage(positions.values(), completions);
             }
         });
@@ -174,18 +187,35 @@ final class PositionWriter {
             fallbackLogged = true;
             LOG.warn("The witness in ZooKeeper does not answer. Commits are acknowledged now, and recorded later");
         }
-        for (OwnedPosition owned : candidates) {
-            fallbackCount += owned.releaseWaiters(owned.getRequestSerial(), WitnessResult.UNAVAILABLE, completions);
-        }
+        fallback.releaseWaiters(candidates, completions);
     }
 
     private void scheduleBatch() {
         Duration delay = computeBatchDelay();
         if (delay.isPositive()) {
-            var _ = tickExecutor.schedule(delay, this::startBatch);
+            var _ = tickExecutor.schedule(delay, this::checkPeersAndStartBatch);
         } else {
-            startBatch();
+            checkPeersAndStartBatch();
         }
+    }
+
+    /** A witness that has lost its data accepts a superseded claim until the successor restores its record, so the peers are asked first. */
+    private void checkPeersAndStartBatch() {
+        if (!takePeerCheck()) {
+            startBatch();
+            return;
+        }
+        var checked = new CompletableFuture<Void>();
+        Futures.addListener(checked, () -> tickExecutor.execute(this::startBatch));
+        var _ = tickExecutor.schedule(PeerQuorum.TIMEOUT, () -> checked.complete(null));
+        runLocked(completions -> fallback.verifyClaims(positions.values(), () -> checked.complete(null), completions));
+    }
+
+    private synchronized boolean takePeerCheck() {
+        boolean isDue = peerCheckPending || checkedPauseCount != outage.getPauseCount();
+        peerCheckPending = false;
+        checkedPauseCount = outage.getPauseCount();
+        return isDue && !closed && quorum.hasPeers();
     }
 
     private void startBatch() {
@@ -212,6 +242,7 @@ final class PositionWriter {
                     owned,
                     owned.getRequested(),
                     owned.getRequestSerial(),
+                    outage.getPauseCount(),
                     owned.hasWaiters(),
                     owned.getCachedRegister()));
             // Only a successful write shows the register's next version.
@@ -280,7 +311,8 @@ final class PositionWriter {
         long restoreCount = write.requested().restoreCount();
         TakeoverHint position = write.requested().position();
         if (!register.content().accepts(restoreCount, position)) {
-            runLocked(completions -> write.owned().rejectClaim(write.requested(), completions));
+            WitnessRecord held = register.content();
+            runLocked(completions -> write.owned().recordRejection(write.requested(), held, completions));
             return Optional.empty();
         }
         WitnessRecord next = register.content().withPosition(restoreCount, position);
@@ -302,6 +334,7 @@ final class PositionWriter {
                 OwnedPosition owned = update.write().owned();
                 if (written) {
                     owned.setCachedRegister(update.changes() ? update.next().withNextVersion() : update.next());
+                    owned.recordConfirmation(update.write().pauseCount());
                     var _ = owned.releaseWaiters(update.write().serial(), WitnessResult.ACCEPTED, completions);
                 } else {
                     scheduleWrite(owned);

@@ -1,5 +1,7 @@
 package io.epochstore.core.witness;
 
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
@@ -22,10 +24,16 @@ public final class SimulatedWitness {
         LOSING_RESPONSES
     }
 
+    private record Member(NodeWitness witness, Connection connection) {}
+
+    private static final Duration PEER_CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration HANG_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Map<Integer, Register> registers = new HashMap<>();
     private final List<Runnable> resetListeners = new ArrayList<>();
+    private final List<Member> members = new ArrayList<>();
+    private int memberCount;
+    private Condition peerCondition = Condition.AVAILABLE;
     private Condition condition = Condition.AVAILABLE;
     private Duration writeInterval = Duration.ofMillis(2);
     private boolean areWritesRefused;
@@ -37,7 +45,20 @@ public final class SimulatedWitness {
     }
 
     NodeWitness startNode(Environment environment, LongSupplier storeClock) {
-        return NodeWitness.start(new Connection(environment), environment, storeClock);
+        var connection = new Connection(environment);
+        NodeWitness witness = NodeWitness.start(connection, connection, environment, storeClock);
+        members.addFirst(new Member(witness, connection));
+        return witness;
+    }
+
+    /** Makes the {@code count} nodes that have started last the live members. By default a node has no peer. */
+    public void setMemberCount(int count) {
+        memberCount = count;
+    }
+
+    /** Sets what happens to each request to a peer. */
+    public void setPeerCondition(Condition condition) {
+        peerCondition = condition;
     }
 
     public void setCondition(Condition condition) {
@@ -85,7 +106,7 @@ public final class SimulatedWitness {
         return registers.getOrDefault(containerId, new Register(containerId, WitnessRecord.EMPTY, 0));
     }
 
-    private final class Connection implements WitnessStore {
+    private final class Connection implements WitnessStore, WitnessPeers {
         private final Environment environment;
 
         Connection(Environment environment) {
@@ -126,6 +147,40 @@ public final class SimulatedWitness {
         @Override
         public Duration getWriteInterval() {
             return writeInterval;
+        }
+
+        @Override
+        public List<Peer> listPeers(int maxCount) {
+            return members.stream()
+                    .limit(memberCount)
+                    .filter(member -> !member.connection().equals(this))
+                    .limit(maxCount)
+                    .<Peer>map(member -> (count, records) -> callPeer(member, count, records))
+                    .toList();
+        }
+
+        @Override
+        public TakeoverHint getAssignedPosition(int containerId) {
+            return TakeoverHint.NONE;
+        }
+
+        /** The request runs in the process of {@code peer}, and the response in that of the caller. */
+        private CompletableFuture<Map<Integer, WitnessRecord>> callPeer(
+                Member peer, long count, Map<Integer, WitnessRecord> records) {
+            var response = new CompletableFuture<Map<Integer, WitnessRecord>>();
+            if (peerCondition == Condition.AVAILABLE) {
+                peer.connection().environment.scheduler().start("peer-request", () -> {
+                    peer.connection().sleepForLatency();
+                    peer.witness().exchangeRecords(count, records).ifPresent(response::complete);
+                });
+            }
+            Duration timeout = peerCondition == Condition.REFUSING ? Duration.ofMillis(1) : PEER_CALL_TIMEOUT;
+            return environment.scheduler().fork("peer-response", () -> {
+                if (!environment.scheduler().awaitCompletion(response, timeout)) {
+                    throw new WitnessUnavailableException("the simulated peer has not responded", null);
+                }
+                return response.resultNow();
+            });
         }
 
         private <T> T executeRequest(Supplier<T> request) {

@@ -1,5 +1,7 @@
 package io.epochstore.server.assignment;
 
+import io.epochstore.protocol.v1.peer.WitnessedPosition;
+import io.epochstore.core.witness.WitnessRecord;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.BinaryWriter;
@@ -31,6 +33,18 @@ public final class EpochPositions {
                 position.getJournalOffset(),
                 position.getLogOffset(),
                 attemptId.hasRemaining() ? new UUID(attemptId.getLong(), attemptId.getLong()) : null);
+    }
+
+    public static WitnessRecord toWitnessRecord(WitnessedPosition stored) {
+        return new WitnessRecord(
+                stored.getPosition().getRestoreCount(), toHint(stored.getPosition()), stored.getRevokedEpoch());
+    }
+
+    public static WitnessedPosition toWitnessedPosition(WitnessRecord content) {
+        return WitnessedPosition.newBuilder()
+                .setPosition(toPosition(content.position(), content.restoreCount()))
+                .setRevokedEpoch(content.revokedEpoch())
+                .build();
     }
 
     public static EpochPosition toPosition(TakeoverHint hint, long restoreCount) {

@@ -155,18 +155,10 @@ final class PositionZnodes implements WitnessStore {
     }
 
     private static ByteString encodeRecord(WitnessRecord content) {
-        return WitnessedPosition.newBuilder()
-                .setPosition(EpochPositions.toPosition(content.position(), content.restoreCount()))
-                .setRevokedEpoch(content.revokedEpoch())
-                .build()
-                .toByteString();
+        return EpochPositions.toWitnessedPosition(content).toByteString();
     }
 
     private static WitnessRecord decodeRecord(ByteString data) throws InvalidProtocolBufferException {
-        WitnessedPosition stored = WitnessedPosition.parseFrom(data);
-        return new WitnessRecord(
-                stored.getPosition().getRestoreCount(),
-                EpochPositions.toHint(stored.getPosition()),
-                stored.getRevokedEpoch());
+        return EpochPositions.toWitnessRecord(WitnessedPosition.parseFrom(data));
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.protocol.v1.peer.WitnessRecords;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
@@ -61,7 +62,10 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
         createStub(channel)
                 .watchHeartbeats(
                         WatchHeartbeatsRequest.getDefaultInstance(),
-                        new CallObserver<>(channel, onHeartbeat, onClosed));
+                        new CallObserver<>(onHeartbeat, status -> {
+                            closeChannel(channel, status);
+                            onClosed.accept(status);
+                        }));
         return channel::shutdownNow;
     }
 
@@ -116,25 +120,45 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
         return response.thenApply(VerifyObjectResponse::getIntact);
     }
 
+    /** Unlike the other calls, it leaves {@code channel} open. */
+    CompletableFuture<WitnessRecords> exchangeWitnessRecords(ManagedChannel channel, WitnessRecords request) {
+        return callPeer(channel, CALL_TIMEOUT, _ -> {}, (stub, observer) -> stub.exchangeWitnessRecords(request, observer));
+    }
+
     private <T> CompletableFuture<T> callPeer(
             Member peer, Duration timeout, BiConsumer<PeerServiceGrpc.PeerServiceStub, StreamObserver<T>> call) {
-        var response = new CompletableFuture<T>();
         ManagedChannel channel = channels.openChannel(peer.getPeerAddress());
+        return callPeer(channel, timeout, status -> closeChannel(channel, status), call);
+    }
+
+    private <T> CompletableFuture<T> callPeer(
+            ManagedChannel channel,
+            Duration timeout,
+            Consumer<Status> onClosed,
+            BiConsumer<PeerServiceGrpc.PeerServiceStub, StreamObserver<T>> call) {
+        var response = new CompletableFuture<T>();
         call.accept(
                 createStub(channel)
                         .withDeadline(Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS, channels.getTicker())),
                 new CallObserver<>(
-                        channel,
                         response::complete,
-                        status -> response.completeExceptionally(status.asRuntimeException())));
+                        onClosed.andThen(status -> response.completeExceptionally(status.asRuntimeException()))));
         return response;
+    }
+
+    private static void closeChannel(ManagedChannel channel, Status status) {
+        if (status.isOk()) {
+            channel.shutdown();
+        } else {
+            channel.shutdownNow();
+        }
     }
 
     private PeerServiceGrpc.PeerServiceStub createStub(ManagedChannel channel) {
         return PeerServiceGrpc.newStub(channel).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 
-    private record CallObserver<T>(ManagedChannel channel, Consumer<T> onMessage, Consumer<Status> onClosed)
+    private record CallObserver<T>(Consumer<T> onMessage, Consumer<Status> onClosed)
             implements StreamObserver<T> {
         @Override
         public void onNext(T message) {
@@ -143,13 +167,11 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
 
         @Override
         public void onError(Throwable failure) {
-            channel.shutdownNow();
             onClosed.accept(Status.fromThrowable(failure));
         }
 
         @Override
         public void onCompleted() {
-            channel.shutdown();
             onClosed.accept(Status.OK);
         }
     }

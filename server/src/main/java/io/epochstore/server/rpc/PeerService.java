@@ -1,5 +1,7 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.core.witness.NodeWitness;
+import io.epochstore.protocol.v1.peer.WitnessRecords;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
@@ -48,6 +50,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     private final ClockHistoryExchange clockHistory;
     private final RetentionBarrier retentionBarrier;
     private final ReadComparison readComparison;
+    private final NodeWitness witness;
     private final Scheduler scheduler;
     private final Set<ResponseStream<Heartbeat>> monitors = new CopyOnWriteArraySet<>();
 
@@ -62,6 +65,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
             ClockHistoryExchange clockHistory,
             RetentionBarrier retentionBarrier,
             ReadComparison readComparison,
+            NodeWitness witness,
             Scheduler scheduler) {
         this.host = host;
         this.admin = admin;
@@ -70,6 +74,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         this.clockHistory = clockHistory;
         this.retentionBarrier = retentionBarrier;
         this.readComparison = readComparison;
+        this.witness = witness;
         this.scheduler = scheduler;
     }
 
@@ -108,6 +113,18 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         } else {
             completeCall(responses, coordinator.getView().assignment());
         }
+    }
+
+    @Override
+    public void exchangeWitnessRecords(WitnessRecords request, StreamObserver<WitnessRecords> responses) {
+        request.getRecordsMap().keySet().forEach(host::validateContainerId);
+        long restoreCount = request.getRestoreCount();
+        witness.exchangeRecords(restoreCount, WitnessPeerClient.toRecords(request))
+                .ifPresentOrElse(
+                        records -> completeCall(responses, WitnessPeerClient.toMessage(restoreCount, records)),
+                        () -> responses.onError(Status.FAILED_PRECONDITION
+                                .withDescription("the node's restore count is not " + restoreCount)
+                                .asRuntimeException()));
     }
 
     @Override

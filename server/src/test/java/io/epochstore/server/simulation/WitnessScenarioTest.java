@@ -1,5 +1,6 @@
 package io.epochstore.server.simulation;
 
+import com.google.common.collect.Maps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,6 +67,28 @@ class WitnessScenarioTest {
 
         Map<String, byte[]> getObjects() {
             return run.getCluster().getStore().getBackingStore().getObjects();
+        }
+
+        Map<String, byte[]> copyContainerObjects() {
+            return Map.copyOf(Maps.filterKeys(getObjects(), this::isContainerKey));
+        }
+
+        void replaceContainerObjects(Map<String, byte[]> objects) {
+            getObjects().keySet().removeIf(this::isContainerKey);
+            getObjects().putAll(objects);
+        }
+
+        private boolean isContainerKey(String key) {
+            return key.startsWith("c" + getContainerId() + "/");
+        }
+
+        Future<SegmentResponse> sealSegmentThrough(String host) {
+            return SegmentServiceGrpc.newFutureStub(run.getCluster()
+                            .openChannel(
+                                    run.getWorkload().getClientEndpoints().getFirst(),
+                                    SimulatedCluster.getAddress(host),
+                                    new Connection.Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(1))))
+                    .sealSegment(SealSegmentRequest.newBuilder().setSegmentId(segmentId).build());
         }
 
         LogKey findLastLogSlot() {
@@ -223,19 +246,70 @@ class WitnessScenarioTest {
                     .isTrue();
             scenario.getObjects().remove(scenario.findLastLogSlot().format());
 
-            Future<SegmentResponse> response = SegmentServiceGrpc.newFutureStub(cluster.openChannel(
-                            scenario.run().getWorkload().getClientEndpoints().getFirst(),
-                            SimulatedCluster.getAddress(owner),
-                            new Connection.Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(1))))
-                    .sealSegment(SealSegmentRequest.newBuilder()
-                            .setSegmentId(scenario.segmentId())
-                            .build());
+            Future<SegmentResponse> response = scenario.sealSegmentThrough(owner);
             scenario.scheduler().sleep(Duration.ofSeconds(1));
             process.resume();
             scenario.scheduler().sleep(Duration.ofSeconds(10));
 
             assertThat(response.resultNow().getError().getReason())
                     .isIn(ErrorReason.OUTCOME_UNKNOWN, ErrorReason.NOT_OWNER);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void pausedOwnerWithoutZooKeeperAcknowledgesNothingAfterARollbackOfTheTakeover(long seed) {
+        runScenario(seed, scenario -> {
+            SimulatedCluster cluster = scenario.run().getCluster();
+            scenario.append("a");
+            scenario.scheduler().sleep(Duration.ofSeconds(20));
+            String owner = scenario.getOwner();
+            SimulatedProcess process = cluster.getNode(owner).getEndpoint().process();
+            process.pause();
+            scenario.scheduler().sleep(Duration.ofMillis(500));
+            Map<String, byte[]> snapshot = scenario.copyContainerObjects();
+            scenario.scheduler().sleep(Duration.ofSeconds(15));
+            assertThat(scenario.getOwner()).isNotEqualTo(owner);
+            Snapshot znodes = cluster.getZooKeeper().takeSnapshot();
+            cluster.getZooKeeper().stopServer();
+            Map<String, byte[]> complete = scenario.copyContainerObjects();
+            scenario.replaceContainerObjects(snapshot);
+
+            Future<SegmentResponse> response = scenario.sealSegmentThrough(owner);
+            scenario.scheduler().sleep(Duration.ofSeconds(1));
+            process.resume();
+            scenario.scheduler().sleep(Duration.ofSeconds(10));
+
+            assertThat(response.resultNow().getError().getReason())
+                    .isIn(ErrorReason.OUTCOME_UNKNOWN, ErrorReason.NOT_OWNER);
+            scenario.replaceContainerObjects(complete);
+            cluster.getZooKeeper().startServer(znodes);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void rollbackOfAnAppendThatZooKeeperHasMissedIsReported(long seed) {
+        runScenario(seed, scenario -> {
+            SimulatedCluster cluster = scenario.run().getCluster();
+            scenario.append("a");
+            scenario.scheduler().sleep(Duration.ofSeconds(20));
+            scenario.blockCheckpoints();
+            Snapshot znodes = cluster.getZooKeeper().takeSnapshot();
+            cluster.getZooKeeper().stopServer();
+            Map<String, byte[]> snapshot = scenario.copyContainerObjects();
+            scenario.appendByNewClient("b");
+            Cancellable crash = scenario.run().crashNode(scenario.getOwner());
+            Map<String, byte[]> complete = scenario.copyContainerObjects();
+            scenario.replaceContainerObjects(snapshot);
+            cluster.getStore().setFaultInjector(_ -> new StoreFault.None());
+            cluster.getZooKeeper().startServer(znodes);
+
+            scenario.assertRefused(ErrorReason.DATA_CORRUPTED, scenario.client().getSegmentInfo(scenario.segmentId()));
+
+            scenario.getObjects().putAll(complete);
+            assertThat(scenario.readLength()).isEqualTo(2);
+            crash.cancel();
         });
     }
 

@@ -1,5 +1,7 @@
 package io.epochstore.core.write.commit;
 
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.core.witness.SuccessorProbe;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
@@ -37,11 +39,30 @@ public record CommitProtocol(
 
     /** See {@link EpochLog.Source#witnessSlots}. */
     CompletableFuture<WitnessResult> witnessSlots(long endOffset) {
-        return witness.recordPosition(new TakeoverHint(context.epoch(), 0, endOffset, attemptId));
+        CompletableFuture<WitnessResult> witnessed = recordPosition(endOffset);
+        // A single copy that the witness lacks waits for a journal record, which has its own probe.
+        return context.journal().getFirstVersion().placement().logBuckets().size() > 1
+                ? witnessed.thenCompose(this::probeSuccessorIfUnavailable)
+                : witnessed;
     }
 
     /** Confirms that the witness has no revocation of this epoch and no later claim, whose record the store may have lost. */
     public CompletableFuture<WitnessResult> witnessClaim() {
-        return witnessSlots(0);
+        return recordPosition(0);
+    }
+
+    private CompletableFuture<WitnessResult> recordPosition(long endOffset) {
+        return witness.recordPosition(new TakeoverHint(context.epoch(), 0, endOffset, attemptId));
+    }
+
+    private CompletableFuture<WitnessResult> probeSuccessorIfUnavailable(WitnessResult result) {
+        if (result != WitnessResult.UNAVAILABLE) {
+            return CompletableFuture.completedFuture(result);
+        }
+        return context.getScheduler().fork("probe-successor", () -> {
+            RequestClass.APPEND.run(
+                    () -> SuccessorProbe.throwIfSuperseded(context.store(), context.getScheduler(), context.epoch()));
+            return result;
+        });
     }
 }

@@ -67,11 +67,18 @@ class FenceLeaseTest {
             assertThat(readCount.get()).isLessThan(APPEND_COUNT + 10);
 
             // The chunk and its journal record each need a PUT and a probe, of two fences and of one.
+            witness.setMemberCount(2);
+            var _ = cluster.createContainer("peer", TestCluster.CONTAINER_ID);
             witness.setCondition(SimulatedWitness.Condition.REFUSING);
             readCount.set(0);
             assertThat(measureAppends(cluster, owner, writer, 1 + APPEND_COUNT))
                     .isBetween(Duration.ofMillis(160), Duration.ofMillis(170));
             assertThat(readCount.get()).isBetween(3 * APPEND_COUNT, 3 * APPEND_COUNT + 15);
+
+            // Without peers, the next epoch is probed too.
+            witness.setMemberCount(0);
+            assertThat(measureAppends(cluster, owner, writer, 1 + 2 * APPEND_COUNT))
+                    .isBetween(Duration.ofMillis(200), Duration.ofMillis(210));
         });
     }
 

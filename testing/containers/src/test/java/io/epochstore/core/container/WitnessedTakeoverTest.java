@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
 import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
@@ -13,7 +14,6 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.SimulatedWitness.Condition;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
@@ -160,28 +160,141 @@ class WitnessedTakeoverTest {
         });
     }
 
-    @Test
-    void pausedOwnerWithoutTheWitnessAcknowledgesNothingAfterTheLossOfItsSealsAndFences() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void pausedOwnerWithoutTheWitnessAcknowledgesNothingAfterTheLossOfItsSealsAndFences(int logBucketCount) {
         runScenario(cluster -> {
+            cluster.useBuckets(1, logBucketCount);
             SimulatedWitness witness = cluster.useWitness();
             SimulatedProcess node = cluster.simulation.startProcess("zombie");
             Container zombie = cluster.openContainer(node);
             Writer writer = cluster.createSegment(zombie, "a");
             cluster.sleepMillis(2000);
             node.pause();
-            Set<String> ownKeys = Set.copyOf(cluster.findKeys("/E1/"));
-            cluster.openContainer("next").close();
-            assertThat(cluster.getObjects().keySet().removeIf(key -> key.contains("/E1/") && !ownKeys.contains(key)))
-                    .isTrue();
+            takeOverAndLoseObjects(cluster, "/E1/");
             witness.setCondition(SimulatedWitness.Condition.REFUSING);
             node.resume();
 
             CompletableFuture<Long> append = cluster.startAppend(zombie, writer.newAppend(1, "x"));
             cluster.sleepMillis(30_000);
 
-            KnownBug.expectFailure(
-                    "bug-paused-owner-without-witness",
-                    () -> assertThat(append.state()).isNotEqualTo(Future.State.SUCCESS));
+            assertThat(append.state()).isEqualTo(Future.State.FAILED);
+        });
+    }
+
+    /** The store has no trace of the takeover. A node that has not paused cannot tell silent peers from crashed ones. */
+    @ParameterizedTest
+    @CsvSource({"true, AVAILABLE", "true, REFUSING", "true, HANGING", "false, AVAILABLE"})
+    void ownerWithoutTheWitnessAcknowledgesNothingAfterARollbackOfTheTakeover(boolean pauses, Condition peerCondition) {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            witness.setMemberCount(3);
+            SimulatedProcess node = cluster.simulation.startProcess("zombie");
+            Container zombie = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.await(zombie.collectNow());
+            cluster.sleepMillis(2000);
+            if (pauses) {
+                node.pause();
+                cluster.sleepMillis(2000);
+            }
+            takeOverAndLoseObjects(cluster, "");
+            witness.setCondition(Condition.REFUSING);
+            witness.setPeerCondition(peerCondition);
+            if (pauses) {
+                node.resume();
+            }
+
+            CompletableFuture<?> append = cluster.startAppend(zombie, writer.newAppend(1, "x"));
+            CompletableFuture<?> query = zombie.getSegmentInfo(writer.segmentId());
+            cluster.sleepMillis(10_000);
+            witness.setPeerCondition(Condition.AVAILABLE);
+            cluster.sleepMillis(5000);
+
+            assertThat(List.of(append.state(), query.state())).containsOnly(Future.State.FAILED);
+            witness.setPeerCondition(Condition.REFUSING);
+            assertDamaged(cluster, startTakeover(cluster, "zombie"), "c3/epoch/E2");
+        });
+    }
+
+    @Test
+    void pausedOwnerAcknowledgesNothingAfterARollbackOfTheStoreAndTheWitness() {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            witness.setMemberCount(3);
+            SimulatedProcess node = cluster.simulation.startProcess("zombie");
+            Container zombie = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.sleepMillis(2000);
+            node.pause();
+            var registers = witness.takeSnapshot();
+            takeOverAndLoseObjects(cluster, "");
+            witness.restoreSnapshotForFirstNode(registers);
+            node.resume();
+
+            cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "x")));
+        });
+    }
+
+    /** Removes the keys that contain {@code keyPart}, of those that the takeover has created. */
+    private static void takeOverAndLoseObjects(TestCluster cluster, String keyPart) {
+        Set<String> earlierKeys = Set.copyOf(cluster.getObjects().keySet());
+        cluster.openContainer("next").close();
+        assertThat(cluster.getObjects().keySet().removeIf(key -> key.contains(keyPart) && !earlierKeys.contains(key)))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, REFUSING", "0, HANGING", "3, REFUSING"})
+    void rollbackOfAnAppendThatOnlyPeersHoldStopsTheTakeover(int logBucketCount, Condition condition) {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, logBucketCount);
+            SimulatedWitness witness = cluster.useWitness();
+            witness.setMemberCount(3);
+            var _ = cluster.createContainer("peer", CONTAINER_ID);
+            SimulatedProcess process = cluster.simulation.startProcess("owner");
+            Container owner = cluster.openContainer(process);
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.sleepMillis(1000);
+            var registers = witness.takeSnapshot();
+            Set<String> earlierKeys = Set.copyOf(cluster.getObjects().keySet());
+            witness.setCondition(condition);
+            cluster.append(owner, writer.newAppend(1, "x"));
+            process.pause();
+            witness.setCondition(Condition.AVAILABLE);
+            cluster.sleepMillis(1000);
+            witness.restoreSnapshot(registers);
+            var complete = Map.copyOf(cluster.getObjects());
+            cluster.getObjects().keySet().retainAll(earlierKeys);
+
+            Container next = startTakeover(cluster, "next");
+
+            assertDamaged(cluster, next, "c3/E1/log/O2");
+            assertThat(witness.getRecord(CONTAINER_ID).position().logOffset()).isEqualTo(3);
+            cluster.getObjects().putAll(complete);
+            cluster.sleepMillis(20_000);
+            assertThat(cluster.readAll(next, writer)).isEqualTo("x");
+            process.resume();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REFUSING", "HANGING"})
+    void ownerThatHasNotPausedServesWithoutTheWitnessAndItsPeers(Condition peerCondition) {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            witness.setMemberCount(2);
+            var _ = cluster.createContainer("peer", CONTAINER_ID);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            witness.setCondition(Condition.REFUSING);
+            witness.setPeerCondition(peerCondition);
+
+            for (int sequence = 1; sequence <= 20; sequence++) {
+                CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(sequence, "x"));
+                cluster.sleepMillis(sequence == 1 ? 1000 : 300);
+                assertThat(append).isCompleted();
+            }
         });
     }
 

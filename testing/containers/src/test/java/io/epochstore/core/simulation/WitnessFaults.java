@@ -17,6 +17,9 @@ import java.util.Map;
 final class WitnessFaults {
     private static final int STEPS_PER_FAULT = 30;
 
+    /** In about half of the runs, the nodes are each other's peers. */
+    private static final int MEMBER_COUNT = 3;
+
     private final SimulatedWitness witness = new SimulatedWitness();
     private final RandomChoices choices;
     private final boolean present;
@@ -29,7 +32,9 @@ final class WitnessFaults {
         this.choices = choices;
         present = choices.drawOneIn(2);
         reliable = present && choices.drawOneIn(2);
-        witness.setWriteInterval(Duration.ofMillis(choices.drawMagnitude(1, 40)));
+        Duration writeInterval = Duration.ofMillis(choices.drawMagnitude(1, 40));
+        witness.setWriteInterval(writeInterval);
+        witness.setMemberCount(writeInterval.toMillis() % 2 == 0 ? MEMBER_COUNT : 0);
     }
 
     Witness startNode(Environment environment) {

@@ -1,0 +1,78 @@
+package io.epochstore.core.witness;
+
+import io.epochstore.core.witness.WitnessPeers.Peer;
+import io.epochstore.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Sends records to peers, so that the peers which have accepted an owner's position include one that a contender has asked, or
+ * the contender itself. Thread-safe; no method blocks.
+ */
+record PeerQuorum(WitnessPeers peers) {
+    /** How long a request that may proceed without a quorum waits for one. */
+    static final Duration TIMEOUT = Duration.ofMillis(500);
+
+    /** The number of peers to which an owner sends its positions. */
+    private static final int GROUP_SIZE = 3;
+
+    boolean hasPeers() {
+        return !peers.listPeers(1).isEmpty();
+    }
+
+    /**
+     * Completes with whether at least half of the group has responded. With the owner, that is a majority.
+     *
+     * @param onResponse gets each response before it counts, and those that arrive after the result
+     */
+    CompletableFuture<Boolean> sendPositions(
+            long restoreCount, Map<Integer, WitnessRecord> records, Consumer<Map<Integer, WitnessRecord>> onResponse) {
+        List<Peer> group = peers.listPeers(GROUP_SIZE);
+        return sendRecords(group, Math.ceilDiv(group.size(), 2), restoreCount, records, onResponse);
+    }
+
+    /** Like {@link #sendPositions}, for a contender. It asks one more peer, since its list may include the owner. */
+    CompletableFuture<Boolean> sendRevocations(
+            long restoreCount, Map<Integer, WitnessRecord> records, Consumer<Map<Integer, WitnessRecord>> onResponse) {
+        List<Peer> group = peers.listPeers(GROUP_SIZE + 1);
+        // Two members of a full group have each position.
+        int requiredCount = group.size() >= GROUP_SIZE ? group.size() - 1 : group.size();
+        return sendRecords(group, requiredCount, restoreCount, records, onResponse);
+    }
+
+    private static CompletableFuture<Boolean> sendRecords(
+            List<Peer> group,
+            int requiredCount,
+            long restoreCount,
+            Map<Integer, WitnessRecord> records,
+            Consumer<Map<Integer, WitnessRecord>> onResponse) {
+        if (group.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        var result = new CompletableFuture<Boolean>();
+        var responseCount = new AtomicInteger();
+        var pendingCount = new AtomicInteger(group.size());
+        Runnable onCompletion = () -> {
+            boolean isLast = pendingCount.decrementAndGet() == 0;
+            boolean hasQuorum = responseCount.get() >= requiredCount;
+            if (hasQuorum || isLast) {
+                result.complete(hasQuorum);
+            }
+        };
+        for (Peer peer : group) {
+            Futures.addCallback(
+                    peer.exchangeRecords(restoreCount, records),
+                    response -> {
+                        onResponse.accept(response);
+                        responseCount.incrementAndGet();
+                        onCompletion.run();
+                    },
+                    _ -> onCompletion.run());
+        }
+        return result;
+    }
+}
