@@ -204,7 +204,7 @@ public final class NodeAssembly {
 
     /** Blocks until {@code warmUp} has completed, and then joins the cluster in the background. */
     public void joinCluster(CompletableFuture<?> warmUp) {
-        storeMonitor.getBuckets().loadRecord();
+        identity.loadBucketRecord();
         storeMonitor.getBuckets().startRestoreTimeouts();
         RetentionPause storedPause = retentionPause.readStoredSetting();
         context.scheduler().await(warmUp);

@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.core.format.layout.GenerationRecords;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,6 +77,7 @@ class StoreIdentityTest {
     Path directory;
 
     private TestCluster cluster;
+    private UUID clusterId;
     private long segmentId;
 
     @BeforeEach
@@ -83,6 +85,7 @@ class StoreIdentityTest {
         cluster = new TestCluster(directory, 1);
         segmentId = cluster.createSegment(0);
         appendText("node-0", "A");
+        clusterId = UUID.fromString(cluster.getTopology().getClusterId());
     }
 
     @AfterEach
@@ -187,7 +190,6 @@ class StoreIdentityTest {
 
     @Test
     void restoreOfAnOlderBackupIsNotAMove() {
-        var clusterId = UUID.fromString(cluster.getTopology().getClusterId());
         InMemoryObjectStore restored = copyBucket();
         appendText("node-0", "B");
         cluster.getNode("node-0").drainAndClose();
@@ -420,21 +422,131 @@ class StoreIdentityTest {
     }
 
     @Test
-    void snapshotAtTheOriginalEndpointUsesTheAddedBucketOnlyAfterTheOriginalStops() throws IOException {
+    void snapshotAtTheOriginalEndpointDoesNotUseTheAddedBucketBeforeOrAfterTheOriginalStops() throws IOException {
+        restartWithLogBucket();
+        ObjectStore snapshot = replicateBucket("");
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", snapshot, ensemble);
+            assertThat(awaitAdmissionOrConflict("other")).isFalse();
+            cluster.getNode("other").close();
+
+            appendText("node-0", "C");
+            awaitLaterGeneration(snapshot);
+            cluster.getNode("node-0").close();
+            Set<String> expectedKeys = Set.copyOf(cluster.getLogBucket().getObjects().keySet());
+            cluster.startNode("other", snapshot, ensemble);
+
+            awaitConflict("other", "is older than its added bucket 1");
+            cluster.getNode("other").close();
+            assertThat(cluster.getLogBucket().getObjects().keySet()).filteredOn(key -> key.startsWith("c0/")).isSubsetOf(expectedKeys);
+        }
+        cluster.startNode("node-0");
+        assertThat(readText("node-0")).isEqualTo("ABC");
+    }
+
+    @Test
+    void snapshotThatIsOlderThanItsAddedBucketServesAfterAcceptance() throws IOException {
+        restartWithLogBucket();
+        ObjectStore snapshot = replicateBucket("");
+        awaitLaterGeneration(snapshot);
+        cluster.getNode("node-0").close();
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", snapshot, ensemble);
+            assertThat(awaitAdmissionOrConflict("other")).isFalse();
+
+            callNode("other", client -> client.getAdmin().acceptRestore());
+
+            assertThat(cluster.getNode("other").awaitAdmission(TIMEOUT)).isTrue();
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
+    void originalWithAnAddedBucketServesWithEmptyZooKeeperAndWithoutItsLastGenerationRecord() throws IOException {
+        restartWithLogBucket();
+        awaitLaterGeneration(replicateBucket(""));
+        cluster.getNode("node-0").close();
+        cluster.getStore().getObjects().remove(GenerationRecords.KEY_PREFIX + readGeneration(cluster.getStore()));
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", cluster.getStore(), ensemble);
+
+            assertThat(awaitAdmissionOrConflict("other")).isTrue();
+            assertThat(readText("other")).isEqualTo("AB");
+            cluster.getNode("other").close();
+        }
+    }
+
+    private void restartWithLogBucket() {
         cluster.getNode("node-0").drainAndClose();
         cluster.addLogBucket();
         cluster.startNode("node-0");
         appendText("node-0", "B");
+    }
+
+    private void awaitLaterGeneration(ObjectStore snapshot) {
+        waitUntil("the log bucket is ahead of the snapshot", () -> readGeneration(cluster.getLogBucket()) > readGeneration(snapshot));
+    }
+
+    private int readGeneration(ObjectStore bucket) {
+        return GenerationRecords.listRecords(bucket, clusterId).getGeneration();
+    }
+
+    @Test
+    void sourceOfAMoveWaitsForAcceptanceWithEmptyZooKeeper() throws IOException {
+        cluster.getNode("node-0").drainAndClose();
+        startNode("node-0", exposeAtEndpoint(copyBucket(), "http://copy"), "copy");
+        appendText("node-0", "B");
+        cluster.getNode("node-0").close();
         try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
-            cluster.startNode("other", replicateBucket(""), ensemble);
+            cluster.startNode("other", cluster.getStore(), ensemble);
+            assertThat(awaitAdmissionOrConflict("other")).isFalse();
+            awaitConflict("other", "has moved to a copy");
 
-            awaitConflict("other", "through its node node-0");
+            acceptRestore("other");
 
-            appendText("node-0", "C");
-            assertThat(readText("node-0")).isEqualTo("ABC");
+            assertThat(readText("other")).isEqualTo("A");
+            cluster.getNode("other").close();
+        }
+    }
+
+    /** The second ZooKeeper stands for the original's, and the first for a copy of it with which the move is rehearsed. */
+    @Test
+    void originalThatHasServedAfterATestOfAMoveServesWithEmptyZooKeeper() throws Exception {
+        cluster.getNode("node-0").drainAndClose();
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            try (CuratorFramework source = connectCurator(cluster.getZooKeeper());
+                    CuratorFramework target = connectCurator(ensemble)) {
+                copyPersistentZnodes(source, target, "/epochstore");
+            }
+            startNode("node-0", exposeAtEndpoint(copyBucket(), "http://copy"), "copy");
+            assertThat(readText("node-0")).isEqualTo("A");
             cluster.getNode("node-0").close();
-            assertThat(cluster.getNode("other").awaitAdmission(TIMEOUT.multipliedBy(2)))
-                    .isTrue();
+
+            cluster.startNode("other", cluster.getStore(), ensemble);
+            appendText("other", "B");
+            cluster.getNode("other").close();
+        }
+        try (var ensemble = new TestEnsemble(directory.resolve("third"), 1)) {
+            cluster.startNode("other", cluster.getStore(), ensemble);
+
+            assertThat(awaitAdmissionOrConflict("other")).isTrue();
+            assertThat(readText("other")).isEqualTo("AB");
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
+    void copyWithoutOwnerRecordsWaitsForAcceptanceWithEmptyZooKeeper() throws IOException {
+        InMemoryObjectStore copy = copyBucket();
+        copy.getObjects().keySet().removeIf(key -> key.startsWith("cluster-owner/"));
+        appendText("node-0", "B");
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", exposeAtEndpoint(copy, "http://copy"), ensemble);
+            assertThat(awaitAdmissionOrConflict("other")).isFalse();
+
+            acceptRestore("other");
+
+            assertThat(readText("other")).isEqualTo("A");
             cluster.getNode("other").close();
         }
     }

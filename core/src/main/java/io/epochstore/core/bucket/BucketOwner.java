@@ -1,5 +1,6 @@
 package io.epochstore.core.bucket;
 
+import java.util.function.Predicate;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.OwnerRecord;
@@ -37,6 +38,21 @@ record BucketOwner(OriginCheck check, OwnerRecords records, int latestNumber, Op
             }
         }
         return new BucketOwner(check, records, latestNumber, Optional.empty());
+    }
+
+    /** Returns the last intact record that satisfies {@code condition}. */
+    Optional<OwnerRecord> findRecord(Predicate<OwnerRecord> condition) {
+        for (int number = latestNumber; number > 0; number--) {
+            try {
+                OwnerRecord owner = readRecord(check, records, number);
+                if (condition.test(owner)) {
+                    return Optional.of(owner);
+                }
+            } catch (CorruptObjectException _) {
+                // Each record is stored twice.
+            }
+        }
+        return Optional.empty();
     }
 
     boolean belongsTo(UUID storeId) {

@@ -136,6 +136,31 @@ public final class StoreOwnership {
         verifyFindings(inspectBuckets(buckets, _ -> false), _ -> false).verifyAddedBuckets(buckets);
     }
 
+    /** Reverts a relocation that has taken this store, behind another endpoint, for a snapshot. Call it before the bucket record is read. */
+    public void revertFalseRelocation() {
+        List<ObjectStore> buckets =
+                formatBuckets.stream().map(OriginCheck::bucket).toList();
+        new RelocationReversal(new BucketEditSession(cluster, buckets, connector, environment), buckets)
+                .revertIfSameBuckets();
+    }
+
+    /**
+     * Records in the store {@code sourceId}, of which this one is a copy, that its cluster has moved. Returns false if no recorded URI
+     * reaches that store.
+     */
+    public boolean tryMarkSource(UUID sourceId) {
+        return new MoveSource(formatBuckets, cluster.clusterId(), sourceId).tryMarkAsMoved();
+    }
+
+    /** Returns whether the store has no owner record, and the URI of {@code format} reaches another bucket. May create a probe object. */
+    public boolean isUnrecordedCopy() {
+        OriginCheck first = formatBuckets.getFirst();
+        return BucketOwner.readOwner(first, cluster.clusterId()).latestNumber() == 0
+                && tryOpenBucket(cluster.bucketNames().getFirst())
+                        .filter(original -> first.findRelation(List.of(original.getUri())) == Relation.COPY)
+                        .isPresent();
+    }
+
     /** Returns whether each format bucket is known to be the one that {@code format} was given. May create probe objects. */
     public boolean isWhereFormatted() {
         return IntStream.range(0, formatBuckets.size()).allMatch(index -> {

@@ -102,8 +102,9 @@ final class BucketFixture {
     /** Makes the checks of a node with an empty ZooKeeper, whose operator accepts any restore. */
     @CanIgnoreReturnValue
     MonitoredBuckets startWriter(String... formatBuckets) {
+        var ownership = new StoreOwnership(cluster, openBuckets(List.of(formatBuckets)), this::openBucket, environment);
+        ownership.revertFalseRelocation();
         MonitoredBuckets buckets = startNode(List.of(formatBuckets));
-        StoreOwnership ownership = buckets.createStoreOwnership(openBuckets(List.of(formatBuckets)), environment);
         var _ = ownership.establishStoreId(
                 buckets.getRecord(), _ -> false, _ -> false, status -> status.verifyAddedBuckets(buckets.getRecord()));
         var _ = ownership.recordAcceptance(buckets.getRecord());

@@ -2,7 +2,6 @@ package io.epochstore.core.bucket;
 
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -331,28 +330,42 @@ class BucketOwnershipTest {
         });
     }
 
-    @Test
-    void stoppedOriginalStartsAfterARelocationThroughAPortForward() {
+    /** With {@code hasOtherBucket}, the operator has stopped before the second relocation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedOriginalStartsAfterARelocationThroughAPortForward(boolean hasOtherBucket) {
         runScenario(1, fixture -> {
             addChunkBucket(fixture, false);
             List.of(ORIGINAL, "extra").forEach(name -> fixture.addAlias(name, name + "@forward"));
+            if (hasOtherBucket) {
+                fixture.editor.changeBuckets(Role.CHUNK, List.of("other"), List.of());
+            }
             BucketEditor editor = fixture.createEditor(List.of("format0@forward"));
             List.of(ORIGINAL, "extra").forEach(fixture::rejectUri);
 
-            // A refusal would be correct too.
-            var _ = catchThrowable(() -> editor.relocateBucket(1, "extra@forward", false, () -> {}));
+            editor.relocateBucket(1, "extra@forward", false, () -> {});
 
             fixture.acceptAllUris();
             List.of("format0@forward", "extra@forward").forEach(fixture::rejectUri);
-            KnownBug.expectFailure(
-                    "bug-relocate-through-port-forward",
-                    () -> assertThatCode(() -> createObject(fixture.startWriter(ORIGINAL)))
-                            .doesNotThrowAnyException());
-            fixture.editor.relocateBucket(1, "extra", true, () -> {});
             assertWritesTo(fixture, ORIGINAL, "extra");
         });
     }
 
+    @Test
+    void relocatedSnapshotThatMovesToTheOriginalUriDoesNotUseTheOriginalsBucket() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            List.of(ORIGINAL, "extra").forEach(name -> fixture.snapshotBucket(name, name + "@new"));
+            List.of(ORIGINAL, "extra").forEach(fixture::rejectUri);
+            relocateBucket(fixture, "format0@new", "extra@new");
+            fixture.acceptAllUris();
+            fixture.addAlias("format0@new", ORIGINAL);
+
+            assertWritesTo(fixture, ORIGINAL, "extra@new");
+        });
+    }
+
+    /** No node has run since the snapshot, so it has the same objects as the original. */
     @Test
     void snapshotAtTheUriOfTheOriginalDoesNotWriteInItsBuckets() {
         runScenario(1, fixture -> {

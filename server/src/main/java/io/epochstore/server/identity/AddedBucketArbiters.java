@@ -68,7 +68,7 @@ final class AddedBucketArbiters {
         return !listAddedBuckets(buckets).isEmpty();
     }
 
-    private static List<Integer> listAddedBuckets(BucketRecord buckets) {
+    static List<Integer> listAddedBuckets(BucketRecord buckets) {
         return buckets.listInUse().stream()
                 .filter(index ->
                         index >= buckets.formatBucketCount() && buckets.getState(index) == BucketRecord.State.ACTIVE)

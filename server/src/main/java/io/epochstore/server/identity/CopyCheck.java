@@ -1,5 +1,12 @@
 package io.epochstore.server.identity;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.bucket.RestoreFindings;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.bucket.StoreOwnership.Status;
 import io.epochstore.core.format.layout.BucketBehindException;
@@ -36,15 +43,19 @@ final class CopyCheck {
     /** Permanent objects. A copy changes the creation times of both; the restore of one damaged object does not. */
     private static final List<String> MARKER_KEYS = List.of(ClusterRecord.KEY, EnsembleRecords.KEY_PREFIX + 1);
 
+    private static final Logger LOG = LoggerFactory.getLogger(CopyCheck.class);
+    private static final Duration MARK_TIMEOUT = Duration.ofSeconds(4);
     private static final int MAX_ENDPOINT_COUNT = 32;
     private static final int MAX_CONCURRENT_RECOVERIES = 16;
     private static final long RECOVERY_BUDGET_BYTES = 32L << 20;
 
     private final IdentityContext context;
+    private final GenerationCheck generationCheck;
     private final ObjectStore store;
     private final int endpointHash;
 
-    CopyCheck(IdentityContext context) {
+    CopyCheck(IdentityContext context, GenerationCheck generationCheck) {
+        this.generationCheck = generationCheck;
         this.context = context;
         this.store = context.createStripedStore();
         this.endpointHash = context.buckets().stream()
@@ -63,7 +74,8 @@ final class CopyCheck {
         List<Long> creationTimes = readCreationTimes();
         boolean hasPositions = view.assignment().hasStoreIdentity();
         boolean hasRecordedOrigin = hasPositions && !isCopy(identity, creationTimes);
-        List<Integer> restoredBuckets = findRestoresToVerify(view);
+        RestoreFindings findings = context.directory().findRestores();
+        List<Integer> restoredBuckets = selectRestoresToVerify(view, findings);
         UUID storeId = establishStoreId(view, status -> {
             boolean mayBeOutdated = status.needsAcceptance() || !restoredBuckets.isEmpty();
             if (!hasPositions) {
@@ -75,7 +87,11 @@ final class CopyCheck {
                 // A snapshot of format 3 has no owner record that would expose it.
                 verifyContainers(view, /* mustBeComplete= */ false);
             }
+            generationCheck.verifyGeneration(findings.unreachable());
         });
+        if (!identity.getStoreId().isEmpty() && !identity.getStoreId().equals(storeId.toString())) {
+            markSourceOfMove(UUID.fromString(identity.getStoreId()));
+        }
         restoredBuckets.forEach(context.directory()::acceptRestoredBucket);
         identity.setStoreId(storeId.toString());
         addAttributes(identity, creationTimes);
@@ -104,13 +120,13 @@ final class CopyCheck {
         return view.assignment().getStoreIdentity().getEndpointHashesList().contains(endpointHash);
     }
 
-    /** Returns whether no container of this node's store is behind its committed position. */
-    boolean hasCommittedPositions(ClusterView view) {
+    /** Returns the conflict if a container of this node's store is behind its committed position. */
+    Optional<IdentityConflictException> findPositionConflict(ClusterView view) {
         try {
             verifyContainers(view, /* mustBeComplete= */ false);
-            return true;
-        } catch (IdentityConflictException _) {
-            return false;
+            return Optional.empty();
+        } catch (IdentityConflictException conflict) {
+            return Optional.of(conflict);
         }
     }
 
@@ -123,9 +139,19 @@ final class CopyCheck {
         return identity.build();
     }
 
+    /** With an empty ZooKeeper, nothing else would show that the source is outdated. One that does not answer must not stop the move. */
+    private void markSourceOfMove(UUID sourceId) {
+        CompletableFuture<Boolean> marked = context.getScheduler()
+                .fork("mark-source", () -> context.ownership().tryMarkSource(sourceId));
+        var _ = context.getScheduler().awaitCompletion(marked, MARK_TIMEOUT);
+        if (marked.state() != Future.State.SUCCESS || !marked.resultNow()) {
+            LOG.warn("The move is not recorded in the previous store. Remove its buckets, or deny all access to them");
+        }
+    }
+
     /** Omits the buckets that the {@link RestoredBucketCheck} of the members handles, as it does for unreachable ones. */
-    private List<Integer> findRestoresToVerify(ClusterView view) {
-        List<Integer> restored = context.directory().findRestores().restored().stream()
+    private List<Integer> selectRestoresToVerify(ClusterView view, RestoreFindings findings) {
+        List<Integer> restored = findings.restored().stream()
                 .filter(index -> !RestoredBucketCheck.isAcceptancePending(view, index))
                 .toList();
         BucketRecord buckets = context.directory().getRecord();
@@ -166,6 +192,13 @@ final class CopyCheck {
     private void verifyWithoutPositions(ClusterView view, boolean mayBeOutdated) {
         if (mayBeOutdated) {
             throw newCopyError("this ZooKeeper has no committed position against which to check it");
+        }
+        if (view.assignment().getRestoreCount() == 0 && new EnsembleRecords(store, context.clusterId()).isMoved()) {
+            throw newCopyError("its cluster has moved to a copy of it");
+        }
+        if (store.exists(new EpochKey(0, Format.FIRST_EPOCH).format())
+                && context.ownership().isUnrecordedCopy()) {
+            throw newCopyError("it has no owner record, and the URI at which it was formatted reaches another bucket");
         }
         List<String> epochKeys = IntStream.range(0, view.assignment().getContainersCount())
                 .filter(containerId -> view.getContainer(containerId).getHint().getEpoch() > 0)

@@ -95,6 +95,7 @@ final class EnsembleArbiter {
                 }
             }
         } else if ((current.granted() && !requested)
+                || current.isMove()
                 || hasElapsed(latestReadNanos, current.granted() ? RETRY_INTERVAL : REQUEST_TIMEOUT.multipliedBy(2))) {
             appendRecord(ensembleId, /* granted= */ false);
         } else if (current.granted()) {

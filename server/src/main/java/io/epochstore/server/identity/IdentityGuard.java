@@ -50,6 +50,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     private final TaskScope tasks;
     private final IdentityContext context;
+    private final GenerationCheck generationCheck;
     private final CopyCheck copyCheck;
     private final RestoredBucketCheck restoredBucketCheck;
     private final JoinCheck joinCheck;
@@ -87,11 +88,18 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
                 directory.createStoreOwnership(retryingBuckets, scoped),
                 coordinator,
                 scoped);
-        this.copyCheck = new CopyCheck(context);
+        this.generationCheck = new GenerationCheck(context);
+        this.copyCheck = new CopyCheck(context, generationCheck);
         this.restoredBucketCheck = new RestoredBucketCheck(context);
         this.joinCheck = new JoinCheck(context, transport, copyCheck);
         this.arbiter = new EnsembleArbiter(context, context.createStripedStore());
         this.addedBucketArbiters = new AddedBucketArbiters(context);
+    }
+
+    /** Reads the bucket record, after the reversal of a relocation that has taken this store for a snapshot. Blocks. */
+    public void loadBucketRecord() {
+        context.ownership().revertFalseRelocation();
+        context.directory().loadRecord();
     }
 
     /**
@@ -118,6 +126,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             onVerified.run();
             startPeriodicTask("identity-bootstrap-node", EnsembleArbiter.POLL_INTERVAL, this::followBootstrapNode);
             startPeriodicTask("identity-ensemble", EnsembleArbiter.POLL_INTERVAL, this::retainStore);
+            startPeriodicTask("identity-generation", EnsembleArbiter.POLL_INTERVAL, generationCheck::advanceGeneration);
             context.directory()
                     .getRecord()
                     .listInUse()
@@ -160,6 +169,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         // A container that has lost its committed position finds this record, and is imported before it opens.
         new ImportRecords(context.createStripedStore(), context.clusterId())
                 .append(context.environment().random().nextLong(1, Long.MAX_VALUE));
+        generationCheck.acceptGeneration(findings.unreachable());
         operations.acceptRestore(attributes, findings.unreachable(), expectedVersion);
         var _ = context.ownership().recordAcceptance(context.directory().getRecord());
         findings.restored().forEach(context.directory()::acceptRestoredBucket);

@@ -1,5 +1,7 @@
 package io.epochstore.server.identity;
 
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import java.util.Optional;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -42,7 +44,7 @@ final class JoinVerification {
     private final List<Call> calls = new ArrayList<>();
 
     @GuardedBy("this")
-    private @Nullable CompletableFuture<Boolean> positionCheck;
+    private @Nullable CompletableFuture<Optional<IdentityConflictException>> positionCheck;
 
     /** What the members answered. An earlier constant overrides the later ones. */
     enum Outcome {
@@ -54,7 +56,8 @@ final class JoinVerification {
         NO_VERIFIER
     }
 
-    private record Call(Member verifier, long startNanos, CompletableFuture<Outcome> outcome) {}
+    /** {@code hasEnded} is whether the verifier's address has refused the connection, or another process has answered there. */
+    private record Call(Member verifier, long startNanos, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> hasEnded) {}
 
     JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view, CopyCheck copyCheck) {
         this.view = view;
@@ -114,6 +117,9 @@ final class JoinVerification {
                 case NO_VERIFIER -> allAsked;
             };
             if (decided) {
+                if (outcome == Outcome.NO_VERIFIER) {
+                    verifyStoreIfMembersAreSilent();
+                }
                 return outcome;
             }
             if (pending.length > 0) {
@@ -122,10 +128,34 @@ final class JoinVerification {
         }
     }
 
+    /**
+     * Silent members may be paused, and a store that is behind may be a snapshot at their endpoint. A smaller share of them is
+     * more likely to have failed with a store that has lost an object.
+     */
+    private void verifyStoreIfMembersAreSilent() {
+        List<Member> members = view.getUnstoppedMembers().stream()
+                .map(MemberEntry::getMember)
+                .toList();
+        List<String> silentIds = calls.stream()
+                .filter(call -> members.contains(call.verifier()) && !call.hasEnded().getNow(false))
+                .map(call -> call.verifier().getNodeId())
+                .filter(nodeId -> !nodeId.equals(context.self().getNodeId()))
+                .toList();
+        if (silentIds.isEmpty() || 2 * silentIds.size() < members.size()) {
+            return;
+        }
+        context.getScheduler().await(startPositionCheck()).ifPresent(conflict -> {
+            throw new IdentityConflictException("the members " + silentIds
+                    + " may be paused. This node does not replace them unless they are restarted, because " + conflict.getMessage());
+        });
+    }
+
     private Call startCall(Member verifier, VerifyJoinRequest request) {
         long startNanos = context.environment().clock().nanoTime();
-        CompletableFuture<Outcome> outcome = transport
-                .requestVerification(verifier, request)
+        CompletableFuture<VerifyJoinResponse> answer = transport.requestVerification(verifier, request);
+        var hasEnded = new CompletableFuture<Boolean>();
+        CompletableFuture<Outcome> outcome = answer.whenComplete((_, failure) -> hasEnded.complete(
+                        failure == null || FailureDetector.isConnectionRefused(Status.fromThrowable(failure))))
                 .handle((response, failure) ->
                         failure == null ? toOutcome(response) : toOutcome(Status.fromThrowable(failure)));
         // A node with another endpoint may be on a copy, so it waits for the end of the session. Only a member relays
@@ -134,7 +164,7 @@ final class JoinVerification {
                 && view.findMember(verifier.getIncarnation()).isPresent()) {
             context.getScheduler().start("poll-verifier", () -> abandonCallIfSilent(verifier, outcome));
         }
-        return new Call(verifier, startNanos, outcome);
+        return new Call(verifier, startNanos, outcome, hasEnded);
     }
 
     /**
@@ -150,7 +180,7 @@ final class JoinVerification {
             if (!context.getScheduler().awaitCompletion(outcome, SILENCE_TIMEOUT)
                     && pollHeartbeatSequence(verifier) == sequence
                     && isRegistered(verifier)
-                    && context.getScheduler().await(startPositionCheck())
+                    && context.getScheduler().await(startPositionCheck()).isEmpty()
                     // The check takes seconds, and a member that has resumed meanwhile may have committed again.
                     && pollHeartbeatSequence(verifier) == sequence) {
                 outcome.complete(Outcome.NO_VERIFIER);
@@ -160,9 +190,9 @@ final class JoinVerification {
         }
     }
 
-    private synchronized CompletableFuture<Boolean> startPositionCheck() {
+    private synchronized CompletableFuture<Optional<IdentityConflictException>> startPositionCheck() {
         if (positionCheck == null) {
-            positionCheck = context.getScheduler().fork("check-positions", () -> copyCheck.hasCommittedPositions(view));
+            positionCheck = context.getScheduler().fork("check-positions", () -> copyCheck.findPositionConflict(view));
         }
         return positionCheck;
     }

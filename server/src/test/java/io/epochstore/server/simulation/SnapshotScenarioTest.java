@@ -1,5 +1,7 @@
 package io.epochstore.server.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,9 +22,10 @@ import org.junit.jupiter.api.Test;
 
 /** A node starts on a snapshot with the original's endpoint and creation times, while the members are silent. */
 class SnapshotScenarioTest {
-    /** The pause is shorter than the members' sessions. */
-    @Test
-    void nodeOnAnOutdatedSnapshotDoesNotReplacePausedMembers() {
+    /** The first pause is shorter than the members' sessions. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 30})
+    void nodeOnAnOutdatedSnapshotDoesNotReplacePausedMembers(int pauseSeconds) {
         ClusterSimulation.runScript(0, 2, run -> {
             SimulatedCluster cluster = run.getCluster();
             SimulatedObjectStore snapshot = cluster.takeStoreSnapshot();
@@ -35,7 +38,7 @@ class SnapshotScenarioTest {
 
             members.forEach(member -> member.getEndpoint().process().pause());
             SimulatedNode node = cluster.startNodeOnSnapshot(snapshot);
-            run.getScheduler().sleep(Duration.ofSeconds(4));
+            run.getScheduler().sleep(Duration.ofSeconds(pauseSeconds));
             members.forEach(member -> member.getEndpoint().process().resume());
 
             assertThat(run.waitUntil(() -> !node.isRunning())).isTrue();

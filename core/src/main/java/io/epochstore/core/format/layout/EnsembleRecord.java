@@ -9,4 +9,11 @@ package io.epochstore.core.format.layout;
 public record EnsembleRecord(long ensembleId, boolean granted, String nodeId) {
     /** The author of the records of a bucket command, which belongs to no ensemble. */
     public static final String COMMAND_NODE_ID = "epochstore-bucket-command";
+
+    /** The author of the request that a cluster leaves in the store from which it has moved. It never grants that request. */
+    public static final String MOVE_NODE_ID = "epochstore-moved-store";
+
+    public boolean isMove() {
+        return nodeId.equals(MOVE_NODE_ID);
+    }
 }

@@ -24,6 +24,17 @@ public final class EnsembleRecords {
         return records.findLatestNumber();
     }
 
+    /** Returns whether a cluster has moved from this store to a copy, and none has used this store since. */
+    public boolean isMoved() {
+        int number = findLatestNumber();
+        try {
+            return number > 0 && readRecord(number).filter(EnsembleRecord::isMove).isPresent();
+        } catch (CorruptObjectException _) {
+            // A corrupt ensemble record stops no node.
+            return false;
+        }
+    }
+
     public void createIfAbsent(int number, EnsembleRecord content) {
         records.createIfAbsent(
                 number,

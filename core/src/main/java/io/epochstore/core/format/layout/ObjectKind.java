@@ -24,7 +24,8 @@ public enum ObjectKind {
     RESTORE_INTENT(19),
     HISTORY(20),
     IMPORT(21),
-    CLOCK(26);
+    CLOCK(26),
+    GENERATION(50);
 
     private final int code;
 
