@@ -20,6 +20,7 @@ A simulated store showed what still failed after [the fix for a lost seal](bug-l
 its fence, so it sends no seal to a committed slot.
 
 **Not covered.** A second claimant that replaces both an epoch record and its journal slot 1 has the effect of [their loss](bug-two-owners-after-two-losses.md).
-If one of three log buckets also loses its fence during the takeover, two seals can still replace committed copies.
+If one of three log buckets also loses its fence during the takeover, two seals can replace the owner's copies. The contender has revoked the epoch in the witness and in [its peers](../decisions/witness-peers.md) by then,
+so the owner has not acknowledged them (`sealsReplaceNoCommittedCopyAfterTheLossOfTheFences`), unless it reaches neither.
 
 **Test.** `SealOverwriteTest`, of which 11 of the first 17 cases failed before the fix.

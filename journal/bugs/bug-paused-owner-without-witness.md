@@ -1,14 +1,9 @@
-# A paused owner without ZooKeeper acknowledges appends after the loss of its seals and fences
+# A paused owner without ZooKeeper acknowledged appends after the loss of its seals and fences
 
-- **Found by** the developers' [fault model](../decisions/witness.md#what-remains).
-- **Symptom.** The owner resumes after a takeover, and its appends are acknowledged and lost.
-- **Cause.** It commits without the witness while ZooKeeper is unreachable, and the store no longer has what fences it.
-- **Open.** These fixes were designed, and none was built:
-
-| Option | Obstacle |
-|---|---|
-| No fallback after a pause, until ZooKeeper has answered | A pause of 1 s during an outage of ZooKeeper would stop the node for that outage. A partition or an emptied ZooKeeper still causes the loss |
-| Probe the next epoch's record beside the fences | Only one more object must be lost. Commits then depend on that record's bucket, and a handoff creates the record while probes are in flight |
-| [Ask a majority of the members](claimed-impossible-review.md) | Complete unless the members are gone too. It needs a new peer protocol, and stops the survivor of two nodes during an outage of ZooKeeper |
-
-- **Test.** `WitnessedTakeoverTest.pausedOwnerWithoutTheWitnessAcknowledgesNothingAfterTheLossOfItsSealsAndFences` is expected to fail.
+- **Found by** the developers' [fault model](../decisions/witness.md#what-remains). An independent model tester [refuted](claimed-impossible-review.md) the claim that it has no fix.
+- **Symptom.** The owner resumed after a takeover, and its appends were acknowledged and lost.
+- **Cause.** It committed without the witness while ZooKeeper was unreachable, and the store no longer had what fenced it.
+- **Fix.** [Its peers replace the witness](../decisions/witness-peers.md). After a pause it needs ZooKeeper or a quorum of them. Without peers it probes the next epoch's record.
+- **Tests.** `WitnessedTakeoverTest.pausedOwnerWithoutTheWitnessAcknowledgesNothingAfterTheLossOfItsSealsAndFences` and the tests of rollbacks beside it, `WitnessScenarioTest`, `model/witness_peers.pml` and its mutants.
+- **Still open.** A node that was not paused, reaches neither ZooKeeper nor a peer, and whose store has lost every object of the takeover, gets the same responses as the survivor of two nodes during an outage of ZooKeeper.
+  That survivor must serve. The expected failure is `WitnessedTakeoverTest.isolatedOwnerAcknowledgesNothingAfterARollbackOfTheTakeover`.

@@ -34,7 +34,11 @@ after 20 s on version 0.2.0, and after 104 s now.
 **Changed checks.** The new mechanism hid two mutants. The rolling restart now deletes the records, so that only a member can supply the history, and
 `idle-node-ignores-clock` also removes the sample that precedes each record.
 
-**What remains.** The first start after format 5 has no record, and neither has a start after the loss of all four. Both also need a step that every clock shares.
+**Fourth fix.** The first start after format 5 has no record, and neither has a start after the loss of all four. The creation time of the `cluster` object now replaces it, so no earlier byte expires for one maximum age
+(`ClockStepTest.stepThatAllClocksShareExpiresNothingAtAStartWithoutAClockRecord`).
+
+**What remains.** A store without a record that is copied after the step has no earlier time. And an acknowledgement can be delayed without bound after the owner's last reading of a clock, by a suspension or by the network,
+so no node can measure age from it.
 
 **Tests.** `WrongClockTest`. The mutant
 `expiry-ignores-node-clock` survived 400 seeds with the monotonic limit in place, so it names that test.

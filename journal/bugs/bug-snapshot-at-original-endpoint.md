@@ -15,7 +15,7 @@ source of a move, a copy that a test cluster has served, or a backup without own
 An independent model tester of the operator's tools showed the same with `rclone sync --checksum`, which leaves the permanent objects untouched.
 
 It does not cover a test cluster beside a *running* original, which is fixed. A node that requests the store for another ZooKeeper repeats the request in each
-added bucket, where the original's nodes refuse it (`StoreIdentityTest.snapshotAtTheOriginalEndpointUsesTheAddedBucketOnlyAfterTheOriginalStops`). That costs each node one GET
+added bucket, where the original's nodes refuse it (`StoreIdentityTest.snapshotAtTheOriginalEndpointDoesNotUseTheAddedBucketBeforeOrAfterTheOriginalStops`). That costs each node one GET
 for each added bucket every 2 s. Nobody refuses if the original is stopped or lacks its ZooKeeper, if no shared bucket answers within 15 s, or if ZooKeeper's data was copied too.
 The last case has the test `StoreIdentityTest.snapshotWithACopyOfZooKeeperDoesNotUseTheAddedBucketOfTheRunningOriginal`: both clusters had one ensemble id, so neither sent a request.
 
@@ -23,5 +23,28 @@ One attempt let every founder of a cluster with added buckets choose a new ensem
 waited 5 s for a refusal, and 15 s with a bucket down. Calls in `verify buckets` then took over 33 s, above their bound of 30 s, so it was not kept at first. It is now the fix, with a shorter wait: a bucket that has not stored the request within the 5 s
 that the request for the store waits anyway is skipped. A clone whose shared buckets are all silent for those 5 s still starts, as it did after 15 s.
 
-The fixes of [the review](claimed-impossible-review.md) were designed further, and not built. Requiring an acceptance or `--take-over` with an empty ZooKeeper stops every cluster that has only lost ZooKeeper's data, which is far likelier.
-Marking the source of a move would let a test of a move, with a copy of ZooKeeper, mark the live original. Refusing to replace members while any container is behind lets one lost chunk keep a whole cluster from starting.
+## The cases that can be told apart
+
+Requiring an acceptance with every empty ZooKeeper would stop each cluster that has only lost ZooKeeper's data. These fixes leave that recovery automatic.
+
+| Case | Fix | Cost | Test |
+|---|---|---|---|
+| A snapshot shares an added bucket with its stopped or paused original | A generation counter, raised first in the format bucket | A PUT every 2 s in the first format bucket and in each added one | `StoreIdentityTest.snapshotAtTheOriginalEndpointDoesNotUseTheAddedBucketBeforeOrAfterTheOriginalStops` |
+| The source of a move, with an empty ZooKeeper | The first node leaves an ensemble request in the source | Up to 4 s at a move, and 5 s at a return to the source | `sourceOfAMoveWaitsForAcceptanceWithEmptyZooKeeper` |
+| A backup of formats 1 to 3 beside its original | A probe through the URI of `format` | 4 s at the first start of such a copy | `copyWithoutOwnerRecordsWaitsForAcceptanceWithEmptyZooKeeper` |
+| A node on an outdated snapshot outlasts the sessions of paused members | It replaces silent members only if no container is behind | A read-only recovery of all containers at such a start. A lost tail, with half of the machines gone, waits for an operator | `SnapshotScenarioTest.nodeOnAnOutdatedSnapshotDoesNotReplacePausedMembers` |
+
+The mark of a move was first rejected, because a test of a move would mark the live original. As an ensemble request it is harmless: a running original refuses it, and a stopped one supersedes it at its start.
+Comparing the ensemble ids of the buckets needs no new object, but misses a snapshot from the original's last run. The fourth fix was first rejected because one lost chunk would keep a cluster from starting; members that refuse connections have ended, so it does not apply to them.
+
+## What remains
+
+In each case, every response to a starting node equals one in a history in which it must serve.
+
+| Case | The equal history |
+|---|---|
+| A snapshot at the original's URI, with an empty or equally old ZooKeeper, no running node, and no added bucket that is ahead | The original, after a crash at the time of the snapshot. Only state on the nodes' disks could differ, and nodes have none |
+| The same with an added bucket, if the original has run for under 4 s since, or that bucket is down | The same. A snapshot of a stopped original has lost nothing, and the original refuses to start after the snapshot has served |
+| The source of a move that the moved cluster could not reach, or a backup of formats 1 to 3 whose original is gone | A store that was never copied. Those formats record no creation times |
+| A copy that a test cluster has accepted | That test cluster, after a loss of its ZooKeeper. Its segment ids differ, so the original's positions get `HISTORY_DIVERGED` |
+| A snapshot with the original's ZooKeeper, after most members have ended | A lost tail. The containers that are behind stay closed, so no offset is reused |

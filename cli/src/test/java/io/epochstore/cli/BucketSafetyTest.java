@@ -22,6 +22,7 @@ import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
@@ -40,6 +41,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,21 @@ class BucketSafetyTest {
         });
     }
 
+    @Test
+    void nodeRefusesALifecycleRuleThatIsAddedAfterTheAcceptance() throws IOException {
+        var hasRule = new AtomicBoolean();
+        runWithExpiringBucket(hasRule::get, uri -> {
+            recordBucket(uri, /* unsafeAccepted= */ true);
+            BucketSafetyMonitor monitor = createMonitor(stores);
+            monitor.checkAllBuckets();
+            hasRule.set(true);
+
+            KnownBug.expectFailure(
+                    "bug-accepted-bucket-rule-unchecked",
+                    () -> assertThatThrownBy(monitor::checkAllBuckets).hasMessageContaining("lifecycle rule 'new'"));
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"SeaweedFS 30GB 4.18, SeaweedFS", "other, wrong checksum"})
     void nodeRefusesAnAddedBucketWhoseServerLosesData(String serverName, String expectedFinding) throws IOException {
@@ -168,9 +186,13 @@ class BucketSafetyTest {
 
     /** Passes the URI of a bucket that has a rule that expires all objects, and denies writes. */
     private static void runWithExpiringBucket(Consumer<String> scenario) throws IOException {
+        runWithExpiringBucket(() -> true, scenario);
+    }
+
+    private static void runWithExpiringBucket(BooleanSupplier hasRule, Consumer<String> scenario) throws IOException {
         runWithBucket(
                 exchange -> {
-                    if (exchange.getRequestURI().toString().contains("?lifecycle")) {
+                    if (exchange.getRequestURI().toString().contains("?lifecycle") && hasRule.getAsBoolean()) {
                         sendResponse(
                                 exchange,
                                 200,

@@ -8,6 +8,8 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.objectstore.BucketRouter;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
@@ -33,6 +35,7 @@ final class ClockHistoryKeeper implements AutoCloseable {
 
     private final ContainerFactory containers;
     private final TaskScope tasks;
+    private final ObjectStore store;
     private final ClockRecords records;
     private final Rereader rereader;
 
@@ -46,14 +49,13 @@ final class ClockHistoryKeeper implements AutoCloseable {
         this.tasks = new TaskScope(environment.scheduler());
         this.rereader = Rereader.withBackoff(environment.withScheduler(tasks));
         // A listing of the whole store would depend on every added bucket.
-        ObjectStore store = BucketRouter.of(
+        ObjectStore formatBuckets = BucketRouter.of(
                 IntStream.range(0, cluster.bucketNames().size())
                         .mapToObj(buckets::getBucket)
                         .toList(),
                 tasks);
-        this.records = new ClockRecords(
-                StoreSession.openStandalone(store, environment.withScheduler(tasks), RetryPolicy.BOUNDED),
-                cluster.clusterId());
+        this.store = StoreSession.openStandalone(formatBuckets, environment.withScheduler(tasks), RetryPolicy.BOUNDED);
+        this.records = new ClockRecords(store, cluster.clusterId());
         containers.requireClockPeriods();
     }
 
@@ -72,10 +74,22 @@ final class ClockHistoryKeeper implements AutoCloseable {
         tasks.cancel();
     }
 
+    /** Without a record, no process has measured the time since {@code format}. */
+    private ClockPeriod readPeriodSinceFormat() {
+        return rereader.rereadOnFailure(() -> {
+            try (ObjectContent content = store.read(ClusterRecord.KEY, ByteRange.of(0, 1))
+                    .orElseThrow(
+                            () -> CorruptObjectException.forMissingObject(ClusterRecord.KEY, "every bucket has it"))) {
+                return new ClockPeriod(/* endAgeMillis= */ 0, content.creationTimeMillis());
+            }
+        });
+    }
+
     private void updateRecords() {
         try {
             if (!historyLoaded && containers.getClockPeriods().isEmpty()) {
-                containers.mergeClockPeriods(records.readLatest(rereader));
+                List<ClockPeriod> stored = records.readLatest(rereader);
+                containers.mergeClockPeriods(stored.isEmpty() ? List.of(readPeriodSinceFormat()) : stored);
             }
             historyLoaded = true;
             containers.recordWallClock();

@@ -1,6 +1,5 @@
 package io.epochstore.server;
 
-import io.epochstore.server.rpc.WitnessPeerClient;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
@@ -44,6 +43,7 @@ import io.epochstore.server.rpc.ReadComparison;
 import io.epochstore.server.rpc.RetentionBarrier;
 import io.epochstore.server.rpc.RoutingService;
 import io.epochstore.server.rpc.SegmentService;
+import io.epochstore.server.rpc.WitnessPeerClient;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
@@ -140,7 +140,15 @@ public final class NodeAssembly {
                 clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, retentionBarrier, identity);
         var readComparison = new ReadComparison(context, host, storeMonitor, peerClient, environment.random());
         var peerService = new PeerService(
-                host, adminService, coordinator, identity, clockHistory, retentionBarrier, readComparison, witness, scheduler);
+                host,
+                adminService,
+                coordinator,
+                identity,
+                clockHistory,
+                retentionBarrier,
+                readComparison,
+                witness,
+                scheduler);
         this.routingService = new RoutingService(clusterId, coordinator, routingTable, clientActivity);
         var forwarder = new CallForwarder(
                 clusterId,

@@ -1,6 +1,5 @@
 package io.epochstore.server;
 
-import io.epochstore.core.format.layout.GenerationRecords;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.GenerationRecords;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
 import io.epochstore.knownbug.KnownBug;
@@ -320,6 +320,24 @@ class StoreIdentityTest {
     }
 
     @Test
+    void storeWithoutCreationTimesServesAfterCrash() {
+        cluster.getNode("node-0").close();
+        var store = new ForwardingObjectStore(cluster.getStore()) {
+            @Override
+            public Optional<ObjectContent> read(String key, ByteRange range) {
+                return super.read(key, range)
+                        .map(content ->
+                                new ObjectContent(content.bytes(), content.objectSize(), System.currentTimeMillis()));
+            }
+        };
+
+        cluster.startNode("node-0", store, cluster.getZooKeeper());
+
+        assertThat(awaitAdmissionOrConflict("node-0")).isTrue();
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
     void recentSnapshotAtAnotherEndpointWaitsForAcceptanceAfterCrash() {
         cluster.getNode("node-0").close();
         cluster.closeOriginalEndpoint();
@@ -433,12 +451,15 @@ class StoreIdentityTest {
             appendText("node-0", "C");
             awaitLaterGeneration(snapshot);
             cluster.getNode("node-0").close();
-            Set<String> expectedKeys = Set.copyOf(cluster.getLogBucket().getObjects().keySet());
+            Set<String> expectedKeys =
+                    Set.copyOf(cluster.getLogBucket().getObjects().keySet());
             cluster.startNode("other", snapshot, ensemble);
 
             awaitConflict("other", "is older than its added bucket 1");
             cluster.getNode("other").close();
-            assertThat(cluster.getLogBucket().getObjects().keySet()).filteredOn(key -> key.startsWith("c0/")).isSubsetOf(expectedKeys);
+            assertThat(cluster.getLogBucket().getObjects().keySet())
+                    .filteredOn(key -> key.startsWith("c0/"))
+                    .isSubsetOf(expectedKeys);
         }
         cluster.startNode("node-0");
         assertThat(readText("node-0")).isEqualTo("ABC");
@@ -484,7 +505,9 @@ class StoreIdentityTest {
     }
 
     private void awaitLaterGeneration(ObjectStore snapshot) {
-        waitUntil("the log bucket is ahead of the snapshot", () -> readGeneration(cluster.getLogBucket()) > readGeneration(snapshot));
+        waitUntil(
+                "the log bucket is ahead of the snapshot",
+                () -> readGeneration(cluster.getLogBucket()) > readGeneration(snapshot));
     }
 
     private int readGeneration(ObjectStore bucket) {

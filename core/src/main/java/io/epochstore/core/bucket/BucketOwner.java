@@ -1,6 +1,5 @@
 package io.epochstore.core.bucket;
 
-import java.util.function.Predicate;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.OwnerRecord;
@@ -10,6 +9,7 @@ import io.epochstore.core.format.layout.Rereader;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;

@@ -31,7 +31,8 @@ record MoveSource(List<OriginCheck> formatBuckets, UUID clusterId, UUID sourceId
         if (!ensembles.isMoved()) {
             ensembles.createIfAbsent(
                     ensembles.findLatestNumber() + 1,
-                    new EnsembleRecord(environment.random().nextLong(), /* granted= */ false, EnsembleRecord.MOVE_NODE_ID));
+                    new EnsembleRecord(
+                            environment.random().nextLong(), /* granted= */ false, EnsembleRecord.MOVE_NODE_ID));
         }
         return true;
     }
@@ -56,7 +57,10 @@ record MoveSource(List<OriginCheck> formatBuckets, UUID clusterId, UUID sourceId
                             .belongsTo(sourceId)
                     ? Optional.of(bucket)
                     : Optional.empty();
-        } catch (ObjectStoreException | CorruptObjectException | IncompatibleStoreException | IllegalArgumentException _) {
+        } catch (ObjectStoreException
+                | CorruptObjectException
+                | IncompatibleStoreException
+                | IllegalArgumentException _) {
             return Optional.empty();
         }
     }

@@ -98,15 +98,22 @@ final class RelocationReversal {
     }
 
     private void revertRecords(Map<Integer, AddedBucket> entries, UUID relocatedId, UUID previousId) {
-        entries.values().forEach(entry -> revertOwner(session.openBucket(entry.uri()), relocatedId, previousId, Lineage.ORIGINAL));
+        entries.values()
+                .forEach(entry ->
+                        revertOwner(session.openBucket(entry.uri()), relocatedId, previousId, Lineage.ORIGINAL));
         var _ = session.updateRecord((base, buckets) -> {
             entries.forEach((index, entry) -> buckets.set(index - base.formatBucketCount(), entry));
             // An entry without a store id names a store whose lineage is ORIGINAL, which this one no longer has.
             buckets.replaceAll(entry -> entry.storeId() == null ? entry.withStoreId(previousId) : entry);
         });
-        // A real snapshot may have moved to the original's URIs since, so the store must still prove that it is complete.
-        formatBuckets.reversed().forEach(bucket -> revertOwner(bucket, relocatedId, previousId, Lineage.UNACCEPTED_COPY));
-        LOG.warn("Reverted a relocation of the buckets {}: it had reached this store through another endpoint", entries.keySet());
+        // A real snapshot may have moved to the original's URIs since, so the store must still prove that it is
+        // complete.
+        formatBuckets
+                .reversed()
+                .forEach(bucket -> revertOwner(bucket, relocatedId, previousId, Lineage.UNACCEPTED_COPY));
+        LOG.warn(
+                "Reverted a relocation of the buckets {}: it had reached this store through another endpoint",
+                entries.keySet());
     }
 
     private void revertOwner(ObjectStore bucket, UUID relocatedId, UUID previousId, Lineage lineage) {

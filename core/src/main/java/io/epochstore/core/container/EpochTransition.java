@@ -1,7 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.layout.WitnessResult;
-import io.epochstore.core.witness.SuccessorProbe;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
@@ -11,6 +9,7 @@ import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
@@ -20,6 +19,7 @@ import io.epochstore.core.recovery.PositionReports;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.witness.ContainerWitness;
+import io.epochstore.core.witness.SuccessorProbe;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
@@ -222,7 +222,8 @@ final class EpochTransition {
     /** Blocks until the witness has {@code version}. That of the first slot registers the claim. */
     private void witnessVersion(JournalState version) {
         var position = new TakeoverHint(version.epoch(), version.offset() + 1, 0, takeover.getAttemptId());
-        if (tasks.await(scope.getWitness().recordPosition(position)) == WitnessResult.UNAVAILABLE) {
+        if (tasks.await(scope.getWitness().recordPosition(position)) == WitnessResult.UNAVAILABLE
+                || SuccessorProbe.mayBeRepaired(scope.getStore(), version, scope.getWitness())) {
             SuccessorProbe.throwIfSuperseded(scope.getStore(), tasks, version.epoch());
         }
     }

@@ -29,6 +29,11 @@ public interface ContainerWitness {
         public long getSession() {
             return FenceLease.NO_SESSION;
         }
+
+        @Override
+        public boolean hasPausedRecently() {
+            return false;
+        }
     };
 
     /**
@@ -53,7 +58,7 @@ public interface ContainerWitness {
      * below the offsets.
      *
      * @return completes when the owner may acknowledge those slots: once a request that began after this call has recorded them, or, if a fresh request to the
-     *     witness has failed, once the peers have them or have failed too. After {@link WitnessResult#UNAVAILABLE}, the owner needs a {@link SuccessorProbe}. Fails with {@link FencedException} if the epoch is revoked or has another claimant
+     *     witness has failed, once the peers have them or have failed too. The owner may also need a {@link SuccessorProbe}. Fails with {@link FencedException} if the epoch is revoked or has another claimant
      */
     CompletableFuture<WitnessResult> recordPosition(TakeoverHint position);
 
@@ -62,4 +67,7 @@ public interface ContainerWitness {
      * FenceLease#NO_SESSION} during an outage. Each period has a higher number than the last. Makes no request.
      */
     long getSession();
+
+    /** Returns whether this process has been paused in the last 4 s, and so may not have read the latest bucket record. Makes no request. */
+    boolean hasPausedRecently();
 }

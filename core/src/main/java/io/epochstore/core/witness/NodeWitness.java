@@ -1,18 +1,18 @@
 package io.epochstore.core.witness;
 
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.HashMap;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -47,7 +47,8 @@ public final class NodeWitness implements Witness, AutoCloseable {
      *
      * @param storeClock the latest estimate of the buckets' times in milliseconds, or {@link Long#MIN_VALUE} if there is none
      */
-    public static NodeWitness start(WitnessStore store, WitnessPeers peers, Environment environment, LongSupplier storeClock) {
+    public static NodeWitness start(
+            WitnessStore store, WitnessPeers peers, Environment environment, LongSupplier storeClock) {
         var witness = new NodeWitness(store, peers, environment, storeClock);
         witness.writer.start();
         return witness;
@@ -57,7 +58,8 @@ public final class NodeWitness implements Witness, AutoCloseable {
      * Applies the positions and revocations in {@code records} to this node's memory, and returns what it then knows about those
      * containers. Returns empty if {@code restoreCount} is not that of this node. Does not block.
      */
-    public Optional<Map<Integer, WitnessRecord>> exchangeRecords(long restoreCount, Map<Integer, WitnessRecord> records) {
+    public Optional<Map<Integer, WitnessRecord>> exchangeRecords(
+            long restoreCount, Map<Integer, WitnessRecord> records) {
         if (restoreCount != store.getRestoreCount()) {
             return Optional.empty();
         }
@@ -141,6 +143,11 @@ public final class NodeWitness implements Witness, AutoCloseable {
         @Override
         public long getSession() {
             return writer.getSession();
+        }
+
+        @Override
+        public boolean hasPausedRecently() {
+            return writer.hasPausedRecently();
         }
 
         private TakeoverHint readAndRestorePosition() {

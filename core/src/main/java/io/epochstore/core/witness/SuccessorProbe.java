@@ -1,5 +1,6 @@
 package io.epochstore.core.witness;
 
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.FencedException;
@@ -7,13 +8,21 @@ import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
 
-/** The last evidence of a takeover whose seals and fences are lost, for an owner that reaches neither the witness nor its peers. */
+/** Finds the end of an epoch that has no seal, no fence and no revocation that its owner could see. */
 public final class SuccessorProbe {
     private SuccessorProbe() {}
 
+    /** Returns whether a repair may have ended the epoch of {@code version} unnoticed: it cannot fence a retired bucket, and revokes nothing. */
+    public static boolean mayBeRepaired(ContainerStore store, JournalState version, ContainerWitness witness) {
+        return version.placement().journalBucket()
+                        >= store.buckets().getRecord().formatBucketCount()
+                && witness.hasPausedRecently();
+    }
+
     /** Throws {@link FencedException} if the epoch after {@code epoch} has been claimed. Blocks for one round of GETs. */
     public static void throwIfSuperseded(ContainerStore store, Scheduler scheduler, long epoch) {
-        List<ChunkKey> keys = store.listSuccessorProbes(epoch).stream().distinct().toList();
+        List<ChunkKey> keys =
+                store.listSuccessorProbes(epoch).stream().distinct().toList();
         Parallel.forEach(scheduler, "probe-successor", keys.size(), keys, key -> {
             if (store.rereadOnFailure(() -> store.objects().exists(key.format()))) {
                 throw new FencedException(key, "a later epoch exists");

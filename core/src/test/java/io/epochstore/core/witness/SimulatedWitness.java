@@ -1,6 +1,5 @@
 package io.epochstore.core.witness;
 
-import java.util.concurrent.CompletableFuture;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

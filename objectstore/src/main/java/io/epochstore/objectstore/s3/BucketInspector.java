@@ -73,7 +73,9 @@ final class BucketInspector {
                 "GET", absentKey, client.newObjectRequest(HttpMethod.GET, absentKey), MinioDetector::decodeIsMinio);
         String path = MinioDetector.DISTRIBUTED_MODE_PATH;
         var modeCall = new S3Call<>("GET", path, new S3Request(HttpMethod.GET, path), MinioDetector::decodeMode);
-        Mode mode = executeWithRetries(identityCall) ? executeWithRetries(modeCall) : Mode.SINGLE_SERVER;
+        Mode mode = executeWithRetries(identityCall) || detectHiddenMinio(absentKey)
+                ? executeWithRetries(modeCall)
+                : Mode.SINGLE_SERVER;
         if (mode == Mode.UNKNOWN) {
             addFinding("it may be on distributed MinIO, which is unsupported: a proxy does not forward GET " + path
                     + " and its response, which show the mode");
@@ -86,6 +88,21 @@ final class BucketInspector {
                     + " and when it removes an empty directory");
         }
         return findings;
+    }
+
+    /** A server that rejects {@code absentKey} too shows nothing by that. */
+    private boolean detectHiddenMinio(String absentKey) {
+        boolean isMinio =
+                MinioDetector.REJECTED_KEYS.stream().allMatch(this::isKeyRejected) && !isKeyRejected(absentKey);
+        if (isMinio) {
+            client.recordMinio();
+        }
+        return isMinio;
+    }
+
+    private boolean isKeyRejected(String key) {
+        return executeWithRetries(new S3Call<>(
+                "GET", key, client.newObjectRequest(HttpMethod.GET, key), MinioDetector::decodeIsRejected));
     }
 
     private List<BucketRule> readLifecycleRules() {

@@ -2,10 +2,12 @@ package io.epochstore.objectstore.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochstore.objectstore.ProbeObjects;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes MinIO and its distributed mode without administrative credentials. */
@@ -15,6 +17,10 @@ final class MinioDetector {
 
     /** MinIO's host id is a SHA-256 digest. A proxy may remove its header, but error documents repeat it. */
     private static final int HOST_ID_LENGTH = 64;
+
+    /** Valid keys, for which MinIO answers 400 and not 404: one has a name above 255 bytes, and the other is a padded dot. */
+    static final List<String> REJECTED_KEYS =
+            List.of(ProbeObjects.KEY_PREFIX + "n".repeat(256), ProbeObjects.KEY_PREFIX + ". /server");
 
     private static final String HOST_ID_TAG = "<HostId>";
 
@@ -31,6 +37,11 @@ final class MinioDetector {
     static boolean decodeIsMinio(FullHttpResponse response) throws ErrorResponseException {
         throwIfUnavailable(response);
         return isMinio(response);
+    }
+
+    /** Decodes the response to a GET of one of {@link #REJECTED_KEYS}. A proxy that replaces headers and bodies keeps the status. */
+    static boolean decodeIsRejected(FullHttpResponse response) {
+        return response.status().code() == 400;
     }
 
     static boolean isMinio(FullHttpResponse response) {

@@ -63,6 +63,24 @@ class MinioDetectorTest {
         }
     }
 
+    /** Other stores on a file system also reject long names. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recognizesMinioBehindAProxyThatKeepsOnlyItsStatusCodes(boolean rejectsPaddedDot) throws IOException {
+        try (var server = new FixedResponseServer();
+                S3Stores stores = openStores(server)) {
+            server.setResponse(400, "<html>Bad Request</html>", "Server: nginx");
+            server.retainResponse("/data/probe/nnn");
+            if (rejectsPaddedDot) {
+                server.retainResponse("/data/probe/.%20/");
+            }
+            server.setResponse(404, "<Error><Code>NoSuchKey</Code></Error>", "Server: nginx");
+
+            assertThat(stores.findUnsafeServers()).hasSize(rejectsPaddedDot ? 1 : 0);
+            assertThat(stores.getBuckets().getFirst().locksKeyDuringUpload()).isEqualTo(rejectsPaddedDot);
+        }
+    }
+
     private static S3Stores openStores(FixedResponseServer server) {
         return S3Stores.open(
                 StoreUri.parseList("s3://data?endpoint=http://127.0.0.1:" + server.getPort()),

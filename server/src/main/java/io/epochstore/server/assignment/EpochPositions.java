@@ -1,11 +1,11 @@
 package io.epochstore.server.assignment;
 
-import io.epochstore.protocol.v1.peer.WitnessedPosition;
-import io.epochstore.core.witness.WitnessRecord;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.witness.WitnessRecord;
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.WitnessedPosition;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.UUID;

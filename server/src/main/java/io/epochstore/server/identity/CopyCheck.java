@@ -1,13 +1,7 @@
 package io.epochstore.server.identity;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.bucket.RestoreFindings;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.bucket.RestoreFindings;
 import io.epochstore.core.bucket.StoreOwnership.Status;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.BucketRecord;
@@ -17,6 +11,7 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.recovery.HistoryBoundary;
@@ -28,12 +23,17 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.StoreIdentity;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.server.assignment.ClusterView;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a cluster's store from a copy when no member runs. A bootstrap node on an old copy would serve the containers that are
@@ -235,7 +235,14 @@ final class CopyCheck {
     private boolean isCopy(StoreIdentity.Builder identity, List<Long> creationTimes) {
         return !identity.getBucketNamesList().equals(context.getBucketNames())
                 || (identity.getCreationTimesMillisCount() > 0
-                        && Collections.disjoint(identity.getCreationTimesMillisList(), creationTimes));
+                        && Collections.disjoint(identity.getCreationTimesMillisList(), creationTimes)
+                        && hasStableCreationTimes(creationTimes));
+    }
+
+    /** A store that sends no creation times reports its clock instead. Its owner records and positions then identify it. */
+    private boolean hasStableCreationTimes(List<Long> creationTimes) {
+        context.getScheduler().sleep(Duration.ofMillis(ObjectStore.TIME_RESOLUTION_MILLIS));
+        return creationTimes.isEmpty() || !Collections.disjoint(readCreationTimes(), creationTimes);
     }
 
     private List<Long> readCreationTimes() {

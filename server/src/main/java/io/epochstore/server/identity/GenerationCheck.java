@@ -41,10 +41,11 @@ final class GenerationCheck {
         int generation = added.isEmpty() ? 0 : listFormatRecords().getGeneration();
         added.forEach((index, addedGeneration) -> {
             if (addedGeneration > generation) {
-                throw new IdentityConflictException(("the store %s is older than its added bucket %d (generation %d against %d),"
-                                + " so it is a snapshot, or another cluster has used that bucket. Correct the setting 'store'"
-                                + " or its DNS record. Only if no other store will use that bucket again, run 'epochstore cluster accept-restore'")
-                        .formatted(context.getBucketNames(), index, generation, addedGeneration));
+                throw new IdentityConflictException(
+                        ("the store %s is older than its added bucket %d (generation %d against %d),"
+                                        + " so it is a snapshot, or another cluster has used that bucket. Correct the setting 'store'"
+                                        + " or its DNS record. Only if no other store will use that bucket again, run 'epochstore cluster accept-restore'")
+                                .formatted(context.getBucketNames(), index, generation, addedGeneration));
             }
         });
     }

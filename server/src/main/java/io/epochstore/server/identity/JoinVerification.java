@@ -1,13 +1,12 @@
 package io.epochstore.server.identity;
 
-import io.epochstore.protocol.v1.peer.MemberEntry;
-import java.util.Optional;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.runtime.Parallel;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +57,11 @@ final class JoinVerification {
     }
 
     /** {@code hasEnded} is whether the verifier's address has refused the connection, or another process has answered there. */
-    private record Call(Member verifier, long startNanos, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> hasEnded) {}
+    private record Call(
+            Member verifier,
+            long startNanos,
+            CompletableFuture<Outcome> outcome,
+            CompletableFuture<Boolean> hasEnded) {}
 
     JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view, CopyCheck copyCheck) {
         this.view = view;
@@ -133,11 +137,11 @@ final class JoinVerification {
      * more likely to have failed with a store that has lost an object.
      */
     private void verifyStoreIfMembersAreSilent() {
-        List<Member> members = view.getUnstoppedMembers().stream()
-                .map(MemberEntry::getMember)
-                .toList();
+        List<Member> members =
+                view.getUnstoppedMembers().stream().map(MemberEntry::getMember).toList();
         List<String> silentIds = calls.stream()
-                .filter(call -> members.contains(call.verifier()) && !call.hasEnded().getNow(false))
+                .filter(call ->
+                        members.contains(call.verifier()) && !call.hasEnded().getNow(false))
                 .map(call -> call.verifier().getNodeId())
                 .filter(nodeId -> !nodeId.equals(context.self().getNodeId()))
                 .toList();
@@ -146,7 +150,8 @@ final class JoinVerification {
         }
         context.getScheduler().await(startPositionCheck()).ifPresent(conflict -> {
             throw new IdentityConflictException("the members " + silentIds
-                    + " may be paused. This node does not replace them unless they are restarted, because " + conflict.getMessage());
+                    + " may be paused. This node does not replace them unless they are restarted, because "
+                    + conflict.getMessage());
         });
     }
 

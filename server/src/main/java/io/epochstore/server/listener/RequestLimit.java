@@ -23,18 +23,26 @@ public record RequestLimit(String methodName, int maxBytes) {
     private static final int MAX_WITNESS_RECORDS_BYTES = 2 << 20;
 
     private static final ImmutableMap<String, Integer> MAX_BYTES_BY_METHOD = ImmutableMap.<String, Integer>builder()
-.put(SegmentServiceGrpc.getAppendMethod().getFullMethodName(), ProtocolLimits.MAX_MESSAGE_BYTES)
-.put(SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
-.put(SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
-.put(SegmentServiceGrpc.getSubscribePrefixMethod().getFullMethodName(), ProtocolLimits.MAX_PREFIX_REQUEST_BYTES)
-.put(SegmentServiceGrpc.getSubscribePrefixesMethod().getFullMethodName(), ProtocolLimits.MAX_PREFIX_REQUEST_BYTES)
-.put(AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
-.put(ProtectionServiceGrpc.getChangeRulesMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
-.put(PeerServiceGrpc.getEchoMethod().getFullMethodName(), 2 * HealthProbes.PAYLOAD_BYTES)
-.put(PeerServiceGrpc.getExchangeWitnessRecordsMethod().getFullMethodName(), MAX_WITNESS_RECORDS_BYTES)
-.put(SegmentServiceGrpc.getPingMethod().getFullMethodName(), ProtocolLimits.MAX_PING_PADDING_BYTES + ProtocolLimits.MAX_SIMPLE_REQUEST_BYTES)
-.put(HealthGrpc.getCheckMethod().getFullMethodName(), MAX_HEALTH_CHECK_BYTES)
-.buildOrThrow();
+            .put(SegmentServiceGrpc.getAppendMethod().getFullMethodName(), ProtocolLimits.MAX_MESSAGE_BYTES)
+            .put(SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
+            .put(SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
+            .put(
+                    SegmentServiceGrpc.getSubscribePrefixMethod().getFullMethodName(),
+                    ProtocolLimits.MAX_PREFIX_REQUEST_BYTES)
+            .put(
+                    SegmentServiceGrpc.getSubscribePrefixesMethod().getFullMethodName(),
+                    ProtocolLimits.MAX_PREFIX_REQUEST_BYTES)
+            .put(AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
+            .put(
+                    ProtectionServiceGrpc.getChangeRulesMethod().getFullMethodName(),
+                    ProtocolLimits.MAX_BATCH_REQUEST_BYTES)
+            .put(PeerServiceGrpc.getEchoMethod().getFullMethodName(), 2 * HealthProbes.PAYLOAD_BYTES)
+            .put(PeerServiceGrpc.getExchangeWitnessRecordsMethod().getFullMethodName(), MAX_WITNESS_RECORDS_BYTES)
+            .put(
+                    SegmentServiceGrpc.getPingMethod().getFullMethodName(),
+                    ProtocolLimits.MAX_PING_PADDING_BYTES + ProtocolLimits.MAX_SIMPLE_REQUEST_BYTES)
+            .put(HealthGrpc.getCheckMethod().getFullMethodName(), MAX_HEALTH_CHECK_BYTES)
+            .buildOrThrow();
 
     public static RequestLimit forMethod(MethodDescriptor<?, ?> method) {
         String name = method.getFullMethodName();

@@ -1,6 +1,5 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.protocol.v1.peer.WitnessRecords;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
@@ -20,6 +19,7 @@ import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.protocol.v1.peer.VerifyObjectRequest;
 import io.epochstore.protocol.v1.peer.VerifyObjectResponse;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
+import io.epochstore.protocol.v1.peer.WitnessRecords;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.server.health.PeerTransfer;
 import io.epochstore.server.heartbeat.HeartbeatTransport;
@@ -61,8 +61,7 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
         ManagedChannel channel = channels.openChannel(peer.getPeerAddress());
         createStub(channel)
                 .watchHeartbeats(
-                        WatchHeartbeatsRequest.getDefaultInstance(),
-                        new CallObserver<>(onHeartbeat, status -> {
+                        WatchHeartbeatsRequest.getDefaultInstance(), new CallObserver<>(onHeartbeat, status -> {
                             closeChannel(channel, status);
                             onClosed.accept(status);
                         }));
@@ -122,7 +121,8 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
 
     /** Unlike the other calls, it leaves {@code channel} open. */
     CompletableFuture<WitnessRecords> exchangeWitnessRecords(ManagedChannel channel, WitnessRecords request) {
-        return callPeer(channel, CALL_TIMEOUT, _ -> {}, (stub, observer) -> stub.exchangeWitnessRecords(request, observer));
+        return callPeer(
+                channel, CALL_TIMEOUT, _ -> {}, (stub, observer) -> stub.exchangeWitnessRecords(request, observer));
     }
 
     private <T> CompletableFuture<T> callPeer(
@@ -158,8 +158,7 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
         return PeerServiceGrpc.newStub(channel).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 
-    private record CallObserver<T>(Consumer<T> onMessage, Consumer<Status> onClosed)
-            implements StreamObserver<T> {
+    private record CallObserver<T>(Consumer<T> onMessage, Consumer<Status> onClosed) implements StreamObserver<T> {
         @Override
         public void onNext(T message) {
             onMessage.accept(message);

@@ -1,9 +1,8 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.core.witness.NodeWitness;
-import io.epochstore.protocol.v1.peer.WitnessRecords;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
+import io.epochstore.core.witness.NodeWitness;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.Assignment;
@@ -23,6 +22,7 @@ import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.protocol.v1.peer.VerifyObjectRequest;
 import io.epochstore.protocol.v1.peer.VerifyObjectResponse;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
+import io.epochstore.protocol.v1.peer.WitnessRecords;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.Coordinator;

@@ -130,6 +130,38 @@ final class ClockStepTest {
         assertThat(startOffsets).as("after 410 s and 560 s").containsExactly(0L, 100L);
     }
 
+    @Test
+    void stepThatAllClocksShareExpiresNothingAtAStartWithoutAClockRecord() {
+        List<Long> startOffsets = new ArrayList<>();
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            List<String> hosts = new ArrayList<>(cluster.getNodeHosts());
+            long segmentId = run.getWorkload().getFirstSegmentId();
+            appendExpiringBytes(run, segmentId, MAX_AGE);
+
+            hosts.forEach(host -> cluster.getNode(host).kill());
+            run.getScheduler().sleep(Duration.ofSeconds(1));
+            cluster.getStore()
+                    .getBackingStore()
+                    .getObjects()
+                    .keySet()
+                    .removeIf(key -> key.startsWith(ClockRecords.KEY_PREFIX));
+            cluster.getStore().setClockSkew(CLOCK_STEP);
+            hosts.forEach(host ->
+                    cluster.startNode(host, host).getEndpoint().process().setClockSkew(CLOCK_STEP));
+
+            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                for (int round = 0; round < 2; round++) {
+                    scheduler.sleep(MAX_AGE.minusSeconds(20));
+                    startOffsets.add(
+                            scheduler.await(client.getSegmentInfo(segmentId)).startOffset());
+                }
+            }));
+        });
+
+        assertThat(startOffsets).as("before and after the maximum age").containsExactly(0L, 100L);
+    }
+
     private static void appendExpiringBytes(ClusterSimulation run, long segmentId, Duration maxAge) {
         run.getWorkload().excludeFromFinalRead(segmentId);
         run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {

@@ -1,10 +1,10 @@
 package io.epochstore.server.simulation;
 
-import com.google.common.collect.Maps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.DeliveryError;
 import io.epochstore.client.EpochstoreClient;
@@ -88,7 +88,9 @@ class WitnessScenarioTest {
                                     run.getWorkload().getClientEndpoints().getFirst(),
                                     SimulatedCluster.getAddress(host),
                                     new Connection.Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(1))))
-                    .sealSegment(SealSegmentRequest.newBuilder().setSegmentId(segmentId).build());
+                    .sealSegment(SealSegmentRequest.newBuilder()
+                            .setSegmentId(segmentId)
+                            .build());
         }
 
         LogKey findLastLogSlot() {

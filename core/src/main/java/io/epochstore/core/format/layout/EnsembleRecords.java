@@ -28,7 +28,8 @@ public final class EnsembleRecords {
     public boolean isMoved() {
         int number = findLatestNumber();
         try {
-            return number > 0 && readRecord(number).filter(EnsembleRecord::isMove).isPresent();
+            return number > 0
+                    && readRecord(number).filter(EnsembleRecord::isMove).isPresent();
         } catch (CorruptObjectException _) {
             // A corrupt ensemble record stops no node.
             return false;

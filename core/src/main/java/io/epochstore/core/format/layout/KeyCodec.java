@@ -113,6 +113,7 @@ final class KeyCodec {
                     SEAL,
                     RETENTION_PAUSE,
                     CLOCK,
+                    GENERATION,
                     ENSEMBLE,
                     BUCKET_RECORD,
                     BUCKET_IDENTITY,

@@ -29,6 +29,7 @@ public sealed interface SystemChunkKey extends ChunkKey
                     SEAL,
                     RETENTION_PAUSE,
                     CLOCK,
+                    GENERATION,
                     ENSEMBLE,
                     BUCKET_RECORD,
                     BUCKET_IDENTITY,

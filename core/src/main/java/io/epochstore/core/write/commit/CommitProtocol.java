@@ -1,7 +1,5 @@
 package io.epochstore.core.write.commit;
 
-import io.epochstore.objectstore.scheduler.RequestClass;
-import io.epochstore.core.witness.SuccessorProbe;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
@@ -11,6 +9,8 @@ import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.witness.ContainerWitness;
+import io.epochstore.core.witness.SuccessorProbe;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -39,11 +39,7 @@ public record CommitProtocol(
 
     /** See {@link EpochLog.Source#witnessSlots}. */
     CompletableFuture<WitnessResult> witnessSlots(long endOffset) {
-        CompletableFuture<WitnessResult> witnessed = recordPosition(endOffset);
-        // A single copy that the witness lacks waits for a journal record, which has its own probe.
-        return context.journal().getFirstVersion().placement().logBuckets().size() > 1
-                ? witnessed.thenCompose(this::probeSuccessorIfUnavailable)
-                : witnessed;
+        return recordPosition(endOffset).thenCompose(this::probeSuccessorIfRequired);
     }
 
     /** Confirms that the witness has no revocation of this epoch and no later claim, whose record the store may have lost. */
@@ -55,8 +51,12 @@ public record CommitProtocol(
         return witness.recordPosition(new TakeoverHint(context.epoch(), 0, endOffset, attemptId));
     }
 
-    private CompletableFuture<WitnessResult> probeSuccessorIfUnavailable(WitnessResult result) {
-        if (result != WitnessResult.UNAVAILABLE) {
+    private CompletableFuture<WitnessResult> probeSuccessorIfRequired(WitnessResult result) {
+        JournalState journal = context.journal().getFirstVersion();
+        // A single copy that the witness lacks waits for a journal record, which has its own probe.
+        boolean isUnwitnessed = result == WitnessResult.UNAVAILABLE
+                && journal.placement().logBuckets().size() > 1;
+        if (!isUnwitnessed && !SuccessorProbe.mayBeRepaired(context.store(), journal, witness)) {
             return CompletableFuture.completedFuture(result);
         }
         return context.getScheduler().fork("probe-successor", () -> {

@@ -16,10 +16,12 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.Table;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.repair.fsck.Fsck;
 import io.epochstore.repair.fsck.FsckOptions;
 import io.epochstore.repair.fsck.FsckReport;
+import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.List;
@@ -136,6 +138,75 @@ class LostChunkBucketTest {
             // The paused owner may have created a chunk after the repair.
             cluster.await(next.auditNow(0));
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+        });
+    }
+
+    /** The operator has not denied PUTs to the bucket, and no node has taken over since the repair. */
+    @Test
+    void pausedOwnerAcknowledgesNothingInARetiredBucketAfterTheRepair() {
+        runScenario(cluster -> {
+            cluster.useWitness();
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            buckets.addChunkBucket();
+            SimulatedProcess node = cluster.simulation.startProcess("paused");
+            Container owner = cluster.openContainer(node);
+            while (cluster.createInspector().getVersion().journal().placement().journalBucket() != 1) {
+                owner.close();
+                cluster.sleepMillis(5000);
+                owner = cluster.openContainer(node);
+            }
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.collectNow());
+            cluster.sleepMillis(2000);
+            node.pause();
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            buckets.retireLostChunkBucket(1);
+            cluster.repairContainer(buckets);
+            cluster.sleepMillis(2000);
+
+            CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(1, "x"));
+            node.resume();
+            cluster.sleepMillis(10_000);
+
+            assertThat(append.state()).isEqualTo(Future.State.FAILED);
+        });
+    }
+
+    /** The marks of the compacted packs are lost with the journal, and their DELETE is already on its way. */
+    @Test
+    void delayedDeletionRemovesNoChunkThatTheRepairUses() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container first = cluster.openContainer("first");
+            Writer writer = cluster.createSegment(first, "a");
+            cluster.append(first, writer.newAppend(1, "one"));
+            cluster.await(first.collectNow());
+            first.close();
+            buckets.addChunkBucket();
+            Container owner = openWithJournalIn(cluster, bucket -> bucket == 1);
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.DELETE
+                            && request.clientName().startsWith("owner")
+                            && request.keys().contains("c3/E1/pack/O0"),
+                    new StoreFault.Hold(release));
+            var _ = owner.compactNow().thenCompose(_ -> owner.collectNow());
+            cluster.sleepMillis(1000);
+            owner.close();
+            // The compaction's chunks may all be in the lost bucket.
+            cluster.getObjects()
+                    .keySet()
+                    .removeIf(key -> key.endsWith(".b1") || key.matches("c3/E(?!1/).*/(table|segment)/.*"));
+            buckets.retireLostChunkBucket(1);
+            cluster.repairContainer(buckets);
+            assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+
+            release.complete(null);
+            cluster.sleepMillis(1000);
+
+            KnownBug.expectFailure(
+                    "bug-delayed-deletion-after-repair",
+                    () -> assertThat(runFsck(cluster, buckets).problems()).isEmpty());
         });
     }
 

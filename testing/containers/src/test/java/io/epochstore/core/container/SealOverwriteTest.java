@@ -8,6 +8,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store accepts a create of an existing key, as MinIO does after a disk read error. The log buckets are 1 to 3. */
@@ -113,6 +115,37 @@ class SealOverwriteTest {
 
             assertThat(cluster.getObjects()).containsKey("c3/E1/log/O2");
             assertThat(cluster.readAll(cluster.openContainer("last"), writer)).isEqualTo("acknowledged");
+        });
+    }
+
+    /** The log's fences are lost while the contender's seals are on their way, and those then replace the owner's copies. */
+    @ParameterizedTest
+    @EnumSource(names = {"AVAILABLE", "REFUSING"})
+    void sealsReplaceNoCommittedCopyAfterTheLossOfTheFences(SimulatedWitness.Condition laterCondition) {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            witness.setMemberCount(2);
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.sleepMillis(2000);
+            var fault = new CompletableFuture<StoreFault>();
+            cluster.injectFault(
+                    request -> request.clientName().equals("next")
+                            && request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().contains("/E1/log/"),
+                    new StoreFault.Defer(fault));
+            Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
+            CompletableFuture<?> opened = next.open(TakeoverHint.NONE);
+            cluster.sleepMillis(2000);
+            assertThat(cluster.getObjects().keySet().removeIf(key -> key.contains("/E1/fence/O1")))
+                    .isTrue();
+            witness.setCondition(laterCondition);
+
+            cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(owner, writer.newAppend(1, "x")));
+
+            fault.complete(new StoreFault.OverwriteObject());
+            cluster.await(opened);
         });
     }
 

@@ -1,6 +1,5 @@
 package io.epochstore.core.container;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
 import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
@@ -14,6 +13,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.SimulatedWitness.Condition;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -233,6 +234,28 @@ class WitnessedTakeoverTest {
             node.resume();
 
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "x")));
+        });
+    }
+
+    @Test
+    void isolatedOwnerAcknowledgesNothingAfterARollbackOfTheTakeover() {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            witness.setMemberCount(2);
+            Container zombie = cluster.openContainer("zombie");
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.await(zombie.collectNow());
+            cluster.sleepMillis(2000);
+            takeOverAndLoseObjects(cluster, "");
+            witness.setCondition(Condition.REFUSING);
+            witness.setPeerCondition(Condition.REFUSING);
+
+            CompletableFuture<Long> append = cluster.startAppend(zombie, writer.newAppend(1, "x"));
+            cluster.sleepMillis(10_000);
+
+            KnownBug.expectFailure(
+                    "bug-paused-owner-without-witness",
+                    () -> assertThat(append.state()).isNotEqualTo(Future.State.SUCCESS));
         });
     }
 
