@@ -1,5 +1,6 @@
 package io.epochstore.server.identity;
 
+import io.epochstore.protocol.v1.peer.StoreHealth;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -167,13 +168,42 @@ final class JoinVerification {
         // heartbeats.
         if (copyCheck.isKnownEndpoint(view)
                 && view.findMember(verifier.getIncarnation()).isPresent()) {
-            context.getScheduler().start("poll-verifier", () -> abandonCallIfSilent(verifier, outcome));
+            CompletableFuture<Outcome> polled = outcome.thenCompose(result -> result == Outcome.UNDECIDED && !hasEnded.getNow(false)
+                    ? context.getScheduler().fork("poll-verifier", () -> classifyFailedCall(verifier))
+                    : CompletableFuture.completedFuture(result));
+            context.getScheduler().start("poll-verifier", () -> abandonCallIfSilent(verifier, polled));
+            return new Call(verifier, startNanos, polled, hasEnded);
         }
         return new Call(verifier, startNanos, outcome, hasEnded);
     }
 
+    /** A member that has lost the store can verify nobody, and commits as little as a paused one. */
+    private Outcome classifyFailedCall(Member verifier) {
+        try {
+            Heartbeat first = pollHeartbeat(verifier);
+            if (!lacksStore(first)) {
+                return Outcome.UNDECIDED;
+            }
+            boolean isCurrent = context.getScheduler().await(startPositionCheck()).isEmpty();
+            // A poll returns the heartbeat that the previous one has requested.
+            context.getScheduler().sleep(ESCALATION_INTERVAL);
+            return isCurrent && lacksStore(pollHeartbeat(verifier)) ? Outcome.NO_VERIFIER : Outcome.UNDECIDED;
+        } catch (CoordinationException | ObjectStoreException _) {
+            return Outcome.UNDECIDED;
+        }
+    }
+
+    private static boolean lacksStore(Heartbeat heartbeat) {
+        return heartbeat.getStoreHealth() == StoreHealth.UNREACHABLE;
+    }
+
+    private boolean isSilentOrLacksStore(Member verifier, long previousSequence) {
+        Heartbeat heartbeat = pollHeartbeat(verifier);
+        return heartbeat.getSequence() == previousSequence || lacksStore(heartbeat);
+    }
+
     /**
-     * A paused member keeps its session for several seconds. It has failed if it answers neither directly nor through ZooKeeper. A store that is
+     * A paused member keeps its session for several seconds. It has failed if it answers neither directly nor through ZooKeeper, or has lost the store. A store that is
      * behind may be a snapshot at the original's endpoint, so its node waits for the end of the session.
      */
     private void abandonCallIfSilent(Member verifier, CompletableFuture<Outcome> outcome) {
@@ -181,13 +211,13 @@ final class JoinVerification {
             if (context.getScheduler().awaitCompletion(outcome, ESCALATION_INTERVAL)) {
                 return;
             }
-            long sequence = pollHeartbeatSequence(verifier);
+            long sequence = pollHeartbeat(verifier).getSequence();
             if (!context.getScheduler().awaitCompletion(outcome, SILENCE_TIMEOUT)
-                    && pollHeartbeatSequence(verifier) == sequence
+                    && isSilentOrLacksStore(verifier, sequence)
                     && isRegistered(verifier)
                     && context.getScheduler().await(startPositionCheck()).isEmpty()
                     // The check takes seconds, and a member that has resumed meanwhile may have committed again.
-                    && pollHeartbeatSequence(verifier) == sequence) {
+                    && isSilentOrLacksStore(verifier, sequence)) {
                 outcome.complete(Outcome.NO_VERIFIER);
             }
         } catch (CoordinationException | ObjectStoreException _) {
@@ -206,11 +236,10 @@ final class JoinVerification {
         return context.coordinator().getView().registrations().containsKey(verifier.getIncarnation());
     }
 
-    private long pollHeartbeatSequence(Member verifier) {
+    private Heartbeat pollHeartbeat(Member verifier) {
         return context.getScheduler()
                 .await(context.coordinator().pollHeartbeat(verifier))
-                .orElse(Heartbeat.getDefaultInstance())
-                .getSequence();
+                .orElse(Heartbeat.getDefaultInstance());
     }
 
     private Outcome getOutcome(Call call) {
