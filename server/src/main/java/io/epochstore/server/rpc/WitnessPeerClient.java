@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import com.google.common.base.Predicates;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.api.TakeoverHint;
@@ -92,6 +93,7 @@ public final class WitnessPeerClient implements WitnessPeers, AutoCloseable {
 
     private CompletableFuture<Map<Integer, WitnessRecord>> exchangeRecords(
             Member member, long restoreCount, Map<Integer, WitnessRecord> records) {
+        removeUnusedChannels().forEach(ManagedChannel::shutdown);
         ManagedChannel channel = acquireChannel(member);
         if (channel == null) {
             return CompletableFuture.failedFuture(new IllegalStateException("the node is stopping"));
@@ -109,20 +111,24 @@ public final class WitnessPeerClient implements WitnessPeers, AutoCloseable {
     }
 
     private synchronized @Nullable ManagedChannel acquireChannel(Member member) {
-        if (closed) {
-            return null;
-        }
-        for (Member connected : List.copyOf(channels.keySet())) {
-            if (!members.contains(connected)) {
-                channels.remove(connected).shutdown();
-            }
-        }
-        return channels.computeIfAbsent(member, _ -> channelFactory.openChannel(member.getPeerAddress()));
+        return closed
+                ? null
+                : channels.computeIfAbsent(member, _ -> channelFactory.openChannel(member.getPeerAddress()));
+    }
+
+    /** The caller shuts them down without the lock, since that can run the callbacks of calls. */
+    private synchronized List<ManagedChannel> removeUnusedChannels() {
+        Map<Member, ManagedChannel> unused = Maps.filterKeys(channels, Predicates.not(Predicates.in(members)));
+        List<ManagedChannel> removed = List.copyOf(unused.values());
+        unused.clear();
+        return removed;
     }
 
     /** The next call then describes the peer, and not a channel in reconnect backoff. */
-    private synchronized void discardChannel(Member member, ManagedChannel channel) {
-        channels.remove(member, channel);
+    private void discardChannel(Member member, ManagedChannel channel) {
+        synchronized (this) {
+            channels.remove(member, channel);
+        }
         channel.shutdown();
     }
 }
