@@ -136,7 +136,7 @@ public final class StoreOwnership {
         verifyFindings(inspectBuckets(buckets, _ -> false), _ -> false).verifyAddedBuckets(buckets);
     }
 
-    /** Reverts a relocation that has taken this store, behind another endpoint, for a snapshot. Call it before the bucket record is read. */
+    /** Reverts a relocation that has taken this store, behind another endpoint, for a snapshot. The bucket record may change. */
     public void revertFalseRelocation() {
         List<ObjectStore> buckets =
                 formatBuckets.stream().map(OriginCheck::bucket).toList();

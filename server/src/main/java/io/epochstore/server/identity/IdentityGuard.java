@@ -96,8 +96,16 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         this.addedBucketArbiters = new AddedBucketArbiters(context);
     }
 
-    /** Reads the bucket record, after the reversal of a relocation that has taken this store for a snapshot. Blocks. */
+    /** Reads the bucket record, and reverts a relocation that has taken this store for a snapshot. Blocks. */
     public void loadBucketRecord() {
+        try {
+            context.directory().loadRecord();
+            if (context.directory().getRecord().addedBuckets().isEmpty()) {
+                return;
+            }
+        } catch (IncompatibleStoreException _) {
+            // An unfinished relocation causes this too. The second read throws it again unless that has been reverted.
+        }
         context.ownership().revertFalseRelocation();
         context.directory().loadRecord();
     }
