@@ -27,4 +27,12 @@ A contender's wait is bounded, because a takeover must not depend on a second fa
 
 ## Measurements
 
-MEASUREMENTS
+Three nodes and the emulator ran as processes on two cores of a machine with a load average above 100. Each figure is from a single run.
+
+| Scenario | 7e32b771 | With peers |
+|---|---|---|
+| The owner is paused, the store loses every object of the takeover, and ZooKeeper is killed | An offset is acknowledged twice | Nothing is acknowledged |
+| ZooKeeper is paused, the owner crashes, and the store loses its last append | 420 of 432 bytes, without an error | `DATA_CORRUPTED` names the chunk |
+| Sequential appends while ZooKeeper is paused: the first, and the median of 30 | 510 and 36 ms | 567 and 51 ms |
+
+With simulated requests of 40 ms, a commit takes under 70 ms with ZooKeeper as before, 160 to 170 ms with peers, and 200 ms with neither (`FenceLeaseTest`). The load on the first four members of a large cluster was not measured.

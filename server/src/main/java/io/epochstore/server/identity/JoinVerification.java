@@ -1,6 +1,5 @@
 package io.epochstore.server.identity;
 
-import io.epochstore.protocol.v1.peer.StoreHealth;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -8,6 +7,7 @@ import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.runtime.Parallel;
@@ -168,9 +168,10 @@ final class JoinVerification {
         // heartbeats.
         if (copyCheck.isKnownEndpoint(view)
                 && view.findMember(verifier.getIncarnation()).isPresent()) {
-            CompletableFuture<Outcome> polled = outcome.thenCompose(result -> result == Outcome.UNDECIDED && !hasEnded.getNow(false)
-                    ? context.getScheduler().fork("poll-verifier", () -> classifyFailedCall(verifier))
-                    : CompletableFuture.completedFuture(result));
+            CompletableFuture<Outcome> polled =
+                    outcome.thenCompose(result -> result == Outcome.UNDECIDED && !hasEnded.getNow(false)
+                            ? context.getScheduler().fork("poll-verifier", () -> classifyFailedCall(verifier))
+                            : CompletableFuture.completedFuture(result));
             context.getScheduler().start("poll-verifier", () -> abandonCallIfSilent(verifier, polled));
             return new Call(verifier, startNanos, polled, hasEnded);
         }
@@ -184,7 +185,8 @@ final class JoinVerification {
             if (!lacksStore(first)) {
                 return Outcome.UNDECIDED;
             }
-            boolean isCurrent = context.getScheduler().await(startPositionCheck()).isEmpty();
+            boolean isCurrent =
+                    context.getScheduler().await(startPositionCheck()).isEmpty();
             // A poll returns the heartbeat that the previous one has requested.
             context.getScheduler().sleep(ESCALATION_INTERVAL);
             return isCurrent && lacksStore(pollHeartbeat(verifier)) ? Outcome.NO_VERIFIER : Outcome.UNDECIDED;

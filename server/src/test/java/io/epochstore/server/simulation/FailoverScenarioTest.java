@@ -85,7 +85,7 @@ class FailoverScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1, 2})
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void crashWithSlowZooKeeperWritesCausesOneFailover(long seed) {
         assertThat(runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500)).getEvents(Failover.class))
                 .hasSize(1);
@@ -131,7 +131,7 @@ class FailoverScenarioTest {
 
     /** An idle member learns only from its first write that ZooKeeper is slow, so it may lose one container. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 1, 2})
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void takeoverThatWaitsForSlowZooKeeperWritesIsNoStall(long seed) {
         assertThat(runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500)).getEvents(Failover.class))
                 .hasSizeLessThanOrEqualTo(2);

@@ -46,9 +46,6 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
     private Cancellable abandonTimer = () -> {};
     private boolean closed;
 
-    /** Completes when the server has sent all earlier responses. */
-    private CompletableFuture<?> earlierResponses = CompletableFuture.allOf();
-
     /** Runs on the server. */
     private interface Request<T> {
         T execute(Connection connection) throws KeeperException;
@@ -114,9 +111,12 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
                 connection.getServerSocket().close();
             }
             server.setData(updates);
-            delayResponses(server.getSyncDelay());
             return true;
         });
+        // A transaction has its own connection, so its sync delays no other response.
+        if (server.getSyncDelay().isPositive()) {
+            endpoint.getScheduler().sleep(server.getSyncDelay());
+        }
     }
 
     /** The simulated ensemble has no ACLs. */
@@ -241,22 +241,13 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
         }
     }
 
-    private void delayResponses(Duration delay) {
-        if (delay.isPositive()) {
-            var sync = new CompletableFuture<Boolean>();
-            network.schedule(delay, () -> sync.complete(true));
-            earlierResponses = CompletableFuture.allOf(earlierResponses, sync);
-        }
-    }
-
     private void sendResponse(Connection connection, Runnable completion) {
         long zxid = server.getZxid();
-        earlierResponses =
-                earlierResponses.thenRun(() -> connection.getServerSocket().send(() -> {
-                    lastSeenZxid = zxid;
-                    restartIdleTimer(connection);
-                    completion.run();
-                }));
+        connection.getServerSocket().send(() -> {
+            lastSeenZxid = zxid;
+            restartIdleTimer(connection);
+            completion.run();
+        });
     }
 
     /** Sends a notification to the client, in order with its responses. */
