@@ -155,6 +155,17 @@ class FenceLeaseTest {
     @ParameterizedTest
     @EnumSource
     void suspendedOwnerAcknowledgesNothingAfterTheLossOfItsSeals(SuspensionFault fault) {
+        runSuspension(fault, /* stopsStoreClock= */ false);
+    }
+
+    /** The bucket's time ends a lease by itself, and so would hide a defect in each other rule. */
+    @ParameterizedTest
+    @EnumSource
+    void suspendedOwnerAcknowledgesNothingAlthoughTheClockOfTheStoreHasStoppedToo(SuspensionFault fault) {
+        runSuspension(fault, /* stopsStoreClock= */ true);
+    }
+
+    private static void runSuspension(SuspensionFault fault, boolean stopsStoreClock) {
         runScenario(cluster -> {
             SimulatedWitness witness = cluster.useWitness();
             SimulatedProcess node = cluster.simulation.startProcess("zombie");
@@ -163,6 +174,7 @@ class FenceLeaseTest {
             cluster.sleepMillis(2000);
             cluster.append(zombie, writer.newAppend(1, "x"));
             node.suspend();
+            Duration suspensionStart = cluster.simulation.getElapsedTime();
             if (fault == SuspensionFault.OTHER_WITNESS) {
                 cluster.useWitness();
             }
@@ -172,6 +184,9 @@ class FenceLeaseTest {
                 witness.restoreSnapshotForFirstNode(Map.of());
             } else if (fault == SuspensionFault.STOPPED_WALL_CLOCK_AND_UNAVAILABLE_WITNESS) {
                 witness.setCondition(SimulatedWitness.Condition.REFUSING);
+            }
+            if (stopsStoreClock) {
+                cluster.store.setClockSkew(suspensionStart.minus(cluster.simulation.getElapsedTime()));
             }
             node.resume();
             if (fault == SuspensionFault.OTHER_WITNESS) {
