@@ -82,6 +82,7 @@ public final class KafkaProvider implements ExtensionProvider {
                 containers,
                 node.appends().credits().getBudget(),
                 MemoryBudget.createStandalone(HeapShare.CALLS.computeBytes(node.heapBytes()) * 2 / 5),
+                MemoryBudget.createStandalone(HeapShare.CALLS.computeBytes(node.heapBytes()) / 5),
                 new Partitions(containers, topics, environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
                 remotePartitions,
                 groups,

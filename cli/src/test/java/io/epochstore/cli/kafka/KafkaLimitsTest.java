@@ -26,6 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -101,6 +102,42 @@ class KafkaLimitsTest {
     }
 
     /** Together the requests exceed the heap. Each waits behind a commit, with its member ids in its response. */
+    /** Each request holds about 0.7 MB while the log is held, so together they exceed the budget for calls. */
+    @Test
+    void concurrentTopicCreationsLeaveMemoryForOtherRequests() throws Exception {
+        String requestSeries = "epochstore_kafka_requests_total.*CreateTopics";
+        String refusalSeries = "epochstore_client_memory_refusals_total.*calls";
+        double requestCount = readMetric(requestSeries);
+        double refusalCount = readMetric(refusalSeries);
+        CreateTopicsRequestData creation = new CreateTopicsRequestData().setTimeoutMs(120_000);
+        for (int count = 0; count < 500; count++) {
+            creation.topics()
+                    .add(new CreateTopicsRequestData.CreatableTopic()
+                            .setName("c".repeat(200))
+                            .setNumPartitions(1)
+                            .setReplicationFactor((short) 1));
+        }
+        try (var emulator = new EmulatorClient(cluster.getEmulatorEndpoint().orElseThrow())) {
+            long holdId = emulator.addFault(FaultRule.of(new FaultAction.Hold()).withKeyPattern("/log/"));
+            try {
+                for (int count = 1; count <= 200; count++) {
+                    var _ = sendRequest(creation, 5);
+                    while (readMetric(requestSeries) < requestCount + count) {
+                        Thread.sleep(10);
+                    }
+                }
+                assertThat(openConnection().callApi(new DescribeClusterRequestData()))
+                        .isNotNull();
+                assertThat(readMetric(refusalSeries)).isEqualTo(refusalCount);
+                for (RawKafkaConnection connection : connections) {
+                    connection.close();
+                }
+            } finally {
+                emulator.removeFault(holdId);
+            }
+        }
+    }
+
     @Test
     void abandonedGroupRequestsStayCharged() throws Exception {
         TopicPartition partition = clients.createTopic("abandoned", 1, Map.of()).getFirst();

@@ -33,6 +33,7 @@ import org.apache.kafka.common.requests.ApiError;
  * What the handlers of one node share. Thread-safe.
  *
  * @param produceHeap the part of the budget for calls that produce requests may use
+ * @param creationHeap the part that {@code CreateTopics} requests may use
  */
 public record BrokerContext(
         String clusterId,
@@ -44,6 +45,7 @@ public record BrokerContext(
         LocalContainers containers,
         MemoryBudget appendBudget,
         MemoryBudget produceHeap,
+        MemoryBudget creationHeap,
         Partitions partitions,
         RemotePartitions remotePartitions,
         GroupRegistry groups,

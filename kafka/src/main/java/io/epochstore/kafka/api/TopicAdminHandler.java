@@ -1,10 +1,12 @@
 package io.epochstore.kafka.api;
 
 import com.google.common.collect.ImmutableSet;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCatalog;
 import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.kafka.wire.Request;
+import io.epochstore.runtime.Futures;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
 import java.time.Duration;
@@ -12,12 +14,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -47,6 +51,9 @@ record TopicAdminHandler(BrokerContext context) {
     /** The settings of one topic in a response. */
     private static final int SETTINGS_BYTES = 2048;
 
+    /** About the heap of a parsed creation, as a multiple of its encoding. */
+    private static final int PARSED_SIZE_MULTIPLE = 8;
+
     private static final Duration CONFIG_TIMEOUT = Duration.ofSeconds(25);
 
     private static final byte TOPIC_RESOURCE = 2;
@@ -58,6 +65,7 @@ record TopicAdminHandler(BrokerContext context) {
     private static final byte SUBTRACT_OPERATION = 3;
 
     CreateTopicsResponseData createTopics(Request request) {
+        admitCreation(request);
         CreateTopicsRequestData body = request.parseBody(CreateTopicsRequestData::new);
         Deadline deadline = createDeadline(body.timeoutMs());
         var response = new CreateTopicsResponseData();
@@ -179,6 +187,24 @@ record TopicAdminHandler(BrokerContext context) {
                     : ApiError.NONE;
             return result.setErrorCode(error.error().code()).setErrorMessage(error.message());
         }));
+    }
+
+    /** Waits before the body is parsed. Creations hold their heap for seconds, and would otherwise leave none for the node's other requests. */
+    private void admitCreation(Request request) {
+        MemoryBudget budget = context.creationHeap();
+        String tenant = request.getSession().getTenant();
+        long sizeBytes = Math.min(
+                (long) BrokerContext.MAX_CONCURRENT_ITEMS * Request.TASK_BYTES
+                        + (long) PARSED_SIZE_MULTIPLE * request.getSizeBytes(),
+                budget.getCapacityBytes() / 2);
+        CompletableFuture<Void> grant = budget.acquire(tenant, sizeBytes);
+        context.environment()
+                .scheduler()
+                .awaitCompletion(CompletableFuture.anyOf(grant, request.getDisconnection(), request.getAbortion()));
+        if (grant.cancel(false)) {
+            throw new TimeoutException("the connection has closed while its request waited for memory");
+        }
+        Futures.addListener(request.getWorkEnd(), () -> budget.release(tenant, sizeBytes));
     }
 
     private void createTopic(

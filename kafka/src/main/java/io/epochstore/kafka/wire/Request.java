@@ -68,6 +68,10 @@ public final class Request {
         return prefix.api();
     }
 
+    public int getSizeBytes() {
+        return prefix.sizeBytes();
+    }
+
     public short getVersion() {
         return prefix.version();
     }
