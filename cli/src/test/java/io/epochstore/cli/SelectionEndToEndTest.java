@@ -134,6 +134,18 @@ class SelectionEndToEndTest {
     }
 
     @Test
+    void erasureFailsWhileASegmentWithALostNameRemains() {
+        String substituteName = "lost+found/65536-0";
+        client.createSegment(substituteName).join();
+
+        runCommand(ExitCodes.CONFLICT, "segment", "erase", "--prefix=vans/", "--yes", server);
+        runCommand(0, "segment", "delete", substituteName, server);
+        runCommand(ExitCodes.CONFLICT, "segment", "erase", "--prefix=vans/", "--dry-run", server);
+
+        runCommand(0, "segment", "erase", substituteName, "--prefix=vans/", "--yes", server);
+    }
+
+    @Test
     void dryRunReportsAHold() {
         client.createSegment("cars/1").join();
         client.createSegment("cars/2").join();

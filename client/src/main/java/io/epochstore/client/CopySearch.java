@@ -5,9 +5,11 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ExportAttributesRequest;
 import io.epochstore.protocol.v1.ExportAttributesResponse;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -15,9 +17,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Finds the segments that have a {@link CopyOrigin} with a selected name. Its methods block. */
+/** Finds the segments that have a {@link CopyOrigin} with a selected name, or that may have had such a name. Its methods block. */
 record CopySearch(EpochstoreClient client, OwnerCalls calls, Predicate<String> isSelected) {
     private static final int MAX_PENDING_SEGMENTS = 64;
+
+    /** A repair gives such a name to a segment whose own is lost. */
+    private static final String SUBSTITUTE_PREFIX = "lost+found/";
 
     private record Candidate(long segmentId, String name, long length) {}
 
@@ -38,6 +43,17 @@ record CopySearch(EpochstoreClient client, OwnerCalls calls, Predicate<String> i
             }
         });
         return List.copyOf(names);
+    }
+
+    /** Returns the sorted substitute names of the existing and recoverable segments in {@code containerIds}, unless those are selected. */
+    List<String> findSubstituteNames(Set<Integer> containerIds) {
+        Map<Long, String> namesById = new HashMap<>();
+        client.listSegments(SUBSTITUTE_PREFIX).forEach(segment -> namesById.put(segment.segmentId(), segment.name()));
+        client.getRemovals()
+                .listRecoverable(SegmentSelector.ofPrefix(SUBSTITUTE_PREFIX))
+                .forEach(segment -> namesById.put(segment.segmentId(), segment.name()));
+        namesById.keySet().removeIf(segmentId -> !containerIds.contains(Routing.getContainerOfSegment(segmentId)));
+        return namesById.values().stream().filter(isSelected.negate()).sorted().toList();
     }
 
     /** The end of an import sets a retention policy, so a segment that still has the policy of its creation is no finished copy. */

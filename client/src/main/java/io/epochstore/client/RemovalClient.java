@@ -200,19 +200,26 @@ public final class RemovalClient {
 
     /**
      * Searches all containers for existing and recoverable segments outside {@code plan} that a restore or recovery has copied from a selected
-     * name, directly or not. An erasure does not delete them, since they may have appends of their own.
+     * name, directly or not. An erasure does not delete them, since they may have appends of their own. A segment whose name a repair
+     * has lost counts too if it is in a container of the plan, since it may have had a selected name.
      *
      * @throws RequestRefusedException with {@link ErrorReason#SEGMENT_EXISTS} and their names, if there is one
      */
     public void verifyNoCopies(ErasurePlan plan) {
-        List<String> names = new CopySearch(
-                        client, calls, name -> plan.selectors().stream().anyMatch(selector -> selector.selects(name)))
-                .findCopyNames();
+        var search = new CopySearch(
+                client, calls, name -> plan.selectors().stream().anyMatch(selector -> selector.selects(name)));
+        throwIfAnyRemains(search.findCopyNames(), "are copies of selected ones, and keep their bytes; erase them too");
+        throwIfAnyRemains(
+                search.findSubstituteNames(Set.copyOf(plan.containerIds())),
+                "have lost their names in a repair, and may be selected ones; append what you need of them to other segments, and erase them too");
+    }
+
+    private static void throwIfAnyRemains(List<String> names, String explanation) {
         if (!names.isEmpty()) {
             throw new RequestRefusedException(
                     ErrorReason.SEGMENT_EXISTS,
-                    "%s existing or recoverable segments are copies of selected ones, and keep their bytes; erase them too: '%s'"
-                            .formatted(names.size(), String.join("', '", names)));
+                    "%s existing or recoverable segments %s: '%s'"
+                            .formatted(names.size(), explanation, String.join("', '", names)));
         }
     }
 
