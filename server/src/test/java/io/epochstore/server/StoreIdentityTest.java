@@ -1,5 +1,7 @@
 package io.epochstore.server;
 
+import io.epochstore.client.OutcomeUnknownException;
+import java.util.concurrent.CompletionException;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -881,7 +883,12 @@ class StoreIdentityTest {
 
     /** Continues with the segment's new id, which the error for its previous one states. */
     private void acceptRestore(String nodeId) {
-        callNode(nodeId, client -> client.getAdmin().acceptRestore());
+        try {
+            callNode(nodeId, client -> client.getAdmin().acceptRestore());
+        } catch (CompletionException failure) {
+            // On a busy machine, the client drops a node whose heartbeat is late. The new segment id shows the outcome.
+            assertThat(failure).hasCauseInstanceOf(OutcomeUnknownException.class);
+        }
         findNewSegmentId(nodeId);
     }
 
