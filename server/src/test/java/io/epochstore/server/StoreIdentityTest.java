@@ -1,13 +1,12 @@
 package io.epochstore.server;
 
-import io.epochstore.client.OutcomeUnknownException;
-import java.util.concurrent.CompletionException;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -53,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;

@@ -1,5 +1,7 @@
 package io.epochstore.core.witness;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
@@ -108,7 +110,7 @@ public final class NodeWitness implements Witness, AutoCloseable {
             CompletableFuture<?> revokedInPeers = revokeInPeers(epoch, held);
             Revocation revocation = revokeEpoch(epoch, own -> own.epoch() == epoch, tasks);
             var _ = tasks.awaitCompletion(revokedInPeers, PeerQuorum.TIMEOUT);
-            TakeoverHint position = held.get().merge(revocation.position());
+            TakeoverHint position = requireNonNull(held.get()).merge(revocation.position());
             // The next attempt of a damaged container writes it to the witness.
             var _ = rememberRecord(new WitnessRecord(restoreCount, position, 0));
             return new Revocation(position, revocation.isRecorded());
