@@ -17,3 +17,5 @@
 ## Closed
 
 [One rule for stalls](../decisions/stall-rule.md) replaced the moves for overdue checkpoints. `HealthScenarioTest.containerWhoseCheckpointsFailOnOneNodeMoves` includes 503.
+
+The probes still miss a fault of one container's prefix. On real processes, one node's PUTs of one container's packs and tables failed. The container moved after 37 s, and its slowest append took 8.3 s, so no further rule was added.

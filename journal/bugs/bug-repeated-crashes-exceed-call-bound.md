@@ -23,6 +23,6 @@
 - **Shortened by 3 s or more: no warm-up during an outage.** The earlier attempt still ran the warm-up, and the start is bound by CPU time. A node now asks ZooKeeper first, and omits the warm-up if the cluster has served and lacks an
   owner or a controller that answers (`OutageCheck`). In starts of three nodes on four busy cores, all containers served after 12.5 to 15.7 s before and 9.9 and 10.7 s with it, and a node used 7.5 s of CPU time instead of 10.5 to 11 s.
   Nodes that live for 5 s after their port opens now serve between two crashes: the longest append of four such crashes fell from 47.7 to 19.6 s, in one run each.
-  The first takeovers then load their own classes, and took 2.1 s instead of 1.2 s. So one small failover in memory still runs, beside the construction of the node.
+  The first takeovers then load their own classes, and took 2.1 s instead of 1.2 s. So one small failover in memory still runs, beside the construction of the node. With it, the longest appends of two runs took 10.8 and 12.0 s.
 - **What stays open.** While no process lives long enough to verify the store and take over, nothing can serve, so crashes in closer succession still add up.
 - **Test.** `CoordinatorTest.clusterIsDownOnlyIfItHasServedAndLacksAnOwnerOrAController`, and `FailoverScenarioTest.repeatedCrashesOfAllNodesDelayACallByOneStartAfterTheLast`, an expected failure. It also asserts that the delays do not add up.

@@ -28,6 +28,9 @@ Each row is one run, and has the changes above it too. All 13 processes shared s
 | The abort of uploads | 2 | Never | 30 |
 | Late responses | 0 | Never | 27 |
 | Load limits and probes | 0 | Never | 29 |
+| The same, beside another cluster on two of the cores | 0 | Until second 75, which is 20 s after the fault | 44 |
+
+With the final rules, `burst` drained in 49 s, against an ideal 35 s, with a p99 of up to 50 s, and `slow-node` had no backlog. No run logged a violation. **The p99 of `slow-bucket` has not improved.**
 
 **Wrong guess.** The limit on removed capacity, which the journal had proposed, did not cure it. Three failovers in succession stayed within the limit, and their backlogs caused the overload.
 

@@ -50,6 +50,7 @@ leave 35 MB for everything else.
 
 **Unexplained.** With seeds 1 and 4, ZooKeeper was up for 3 to 4 s between two outages, and a container without an owner was
 not taken over in that interval. Each was served within 6 s of ZooKeeper's next return. The logs do not show the cause.
+The current code does not show it in the simulation: `FailoverScenarioTest.crashedOwnerIsFailedOverBetweenTwoOutagesOfZooKeeper` serves all containers within 3 s of ZooKeeper's return.
 
 ## Mistakes in the check
 
