@@ -51,6 +51,13 @@ Rates in thousands of records a second, of two runs of 3 to 10 s for each build,
 | 256 × 1,000 B | 4; 16 | 272, 284 | 281, 267 | 192, 163 | 178, 138 |
 | 256 × 1,000 B | 500; 6 | 324, 448 | 288, 347 | 110, 122 | 114, 107 |
 
-The last row is lower in both pairs, by less than the runs of one build differ. It was not repeated on an idle machine.
+The last row is lower in both pairs, by less than the runs of one build differ. The node's CPU time shows no difference. Six idempotent producers sent 2.3 GB of such batches after 0.8 GB of warm-up, in seven alternating runs of each build, on three cores of a busy machine:
+
+| Build | CPU seconds for each GB: median; range | MB/s: median; range |
+|---|---|---|
+| fd33aaf6 | 3.79; 3.37 to 5.11 | 323; 233 to 389 |
+| With the tables of states, and later changes | 3.72; 2.98 to 4.57 | 385; 186 to 426 |
+
+A loss of under about 15% would not show in these runs.
 
 At 100,000 records a second, 500 producers got about 33,000 and no error, and another client waited up to 1.3 s. 150 producers of 1 MB batches to one partition got 2,376 errors before, and none after.

@@ -101,7 +101,6 @@ class KafkaLimitsTest {
                 .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION.code());
     }
 
-    /** Together the requests exceed the heap. Each waits behind a commit, with its member ids in its response. */
     /** Each request holds about 0.7 MB while the log is held, so together they exceed the budget for calls. */
     @Test
     void concurrentTopicCreationsLeaveMemoryForOtherRequests() throws Exception {
@@ -138,6 +137,7 @@ class KafkaLimitsTest {
         }
     }
 
+    /** Together the requests exceed the heap. Each waits behind a commit, with its member ids in its response. */
     @Test
     void abandonedGroupRequestsStayCharged() throws Exception {
         TopicPartition partition = clients.createTopic("abandoned", 1, Map.of()).getFirst();
