@@ -21,7 +21,7 @@ The append credit had a target of 380 ms, which no append meets in a long cycle.
 
 ## Runs
 
-Each row is one run, and includes the changes above it. Other work kept the machine's load at 90 to 160 on 32 cores, and took part of the four, so only large differences count.
+Each row is one run, and includes the changes above it unless it says "before". Other work kept the machine's load at 90 to 160 on 32 cores, and took part of the four, so only large differences count.
 
 | Build | All served after, s | Failed appends | Slowest append, s | Slowest of another client, s |
 |---|---:|---:|---:|---:|
@@ -30,9 +30,14 @@ Each row is one run, and includes the changes above it. Other work kept the mach
 | Choice of the container | 74 | 0 | 119 | 37 |
 | Budget of a quarter, no slots above a hint | 70, and 95 | 0 | 89, and 96 | 59, and 19 |
 | No promotion | 95 | 0 | 115 | 84 |
-| Small logs deferred. From here on, the four cores had priority over the other work | 62 | 0 | 64 | 59 |
+| Small logs deferred; with priority over the other work | 62 | 0 | 64 | 59 |
+| Half of the budget buffered; with that priority | 50 | 0 | 75 | 12 |
+| The same, without priority | 55 | 0 | 82 | 18 |
+| Before, without priority | 87 | 181,018 | 132 | 90 |
+| Final, without priority, beside a run of unit tests | 63 | 0 | 119 | 61 |
 
-The other client has eight segments, so its figure depends on their position in the queue.
+The other client has eight segments, so its figure depends on their position in the queue. The tester's bound for it is 60 s, which the last run missed.
+The times to serve all containers come from samples every 5 to 11 s.
 
 ## Rejected
 
