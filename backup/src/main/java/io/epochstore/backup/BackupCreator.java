@@ -18,6 +18,7 @@ import io.epochstore.core.format.metadata.PinnedVersion;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +60,7 @@ public final class BackupCreator {
     private volatile @Nullable PinLease currentLease;
     private volatile boolean cancelled;
     private boolean isTakeoverAllowed;
+    private Duration lastDuration = Duration.ZERO;
     private OptionalLong recheckBytes = OptionalLong.empty();
 
     public BackupCreator(
@@ -97,6 +99,11 @@ public final class BackupCreator {
         recheckBytes = OptionalLong.of(byteCount);
     }
 
+    /** Returns how long the last successful {@link #createBackup()} took. The times of its backup cover only the last attempt. */
+    public Duration getLastDuration() {
+        return lastDuration;
+    }
+
     SourceCluster getSource() {
         return source;
     }
@@ -115,6 +122,7 @@ public final class BackupCreator {
     }
 
     private Backup createBackup(boolean mayShare) {
+        long startNanos = environment.clock().nanoTime();
         // The base is read before the pins are created, so that no pinned version precedes it.
         Catalog base = repository.readCatalog();
         var work = new Work(base);
@@ -133,6 +141,7 @@ public final class BackupCreator {
                 Optional<Backup> backup = runAttempt(lease, base, work, recheck, conflictCount >= MAX_CONFLICTS);
                 if (backup.isPresent()) {
                     isTakeoverAllowed = false;
+                    lastDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
                     return backup.get();
                 }
             }
@@ -241,6 +250,11 @@ public final class BackupCreator {
                         .contains(true)) {
             throw new ForeignRepositoryException();
         }
+        IntStream.concat(
+                        containers.stream().mapToInt(ContainerBackup::getGeneration),
+                        IntStream.of(Promotion.UNUSED_GENERATION))
+                .distinct()
+                .forEach(generation -> Promotion.verifyNotBegun(repository, generation));
         forEachContainer(containers, ContainerBackup::recordHistory);
         return containers;
     }
@@ -266,6 +280,7 @@ public final class BackupCreator {
             progress.addPlanned(chunk.sizeBytes());
             work.added().addPlanned(chunk.sizeBytes());
         };
+        progress.discardUnfinished();
         forEachContainer(containers, container -> container.copyTables(onPlanned));
         Parallel.forEach(
                 environment.scheduler(),

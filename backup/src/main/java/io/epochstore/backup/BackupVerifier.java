@@ -1,11 +1,13 @@
 package io.epochstore.backup;
 
 import io.epochstore.backup.copy.ChunkCopier;
+import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.ChunkDirectory;
+import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -17,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -88,12 +91,7 @@ public final class BackupVerifier {
         copier.forEachChunk(version.listTables().stream(), table -> verifyChunk(version, table.key()));
         version.scanDataChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes()));
         copier.forEachChunk(version.scanDataChunks(), chunk -> verifyChunk(version, chunk.key()));
-        ChunkDirectory unverified =
-                repository.openDamagedChunks(version.getManifest().generation());
-        version.getManifest().lostAndFoundKeys().stream()
-                .filter(key -> !unverified.exists(key.format()))
-                .forEach(key -> addProblem(
-                        "the repository lacks " + unverified.formatPath(key.format()) + ", a chunk of lost+found"));
+        verifyLostAndFound(version);
         version.getRows()
                 .scanSegments(0)
                 .filter(segment -> !segment.isDeleted())
@@ -107,12 +105,39 @@ public final class BackupVerifier {
         } catch (CorruptObjectException failure) {
             if (tryRecopy(key, version.getManifest().generation())) {
                 recopiedChunkCount.incrementAndGet();
-            } else if (version.getManifest().damagedKeys().contains(key)) {
-                addProblem("object " + key.format() + " was damaged in the store when the backup copied it");
             } else {
-                addProblem("in the repository at " + directory.formatPath(key.format()) + ", " + failure.getMessage());
+                addDamage(version.getManifest(), key, directory, failure);
             }
         }
+    }
+
+    private void verifyLostAndFound(StoredVersion version) {
+        Manifest manifest = version.getManifest();
+        Set<ChunkKey> storedKeys = Set.copyOf(manifest.lostAndFoundKeys());
+        var lostAndFound = new LostAndFoundChunks(repository, version, copier);
+        List<ChunkReference> chunks = lostAndFound.listChunks();
+        chunks.forEach(copier::addPlanned);
+        copier.forEachChunk(chunks.stream(), chunk -> {
+            ChunkKey key = chunk.key();
+            if (!storedKeys.contains(key)) {
+                addProblem("the backup lacks " + key.format() + ", a chunk of lost+found");
+                return;
+            }
+            lostAndFound.findDamage(key).ifPresent(failure -> {
+                if (source.filter(store -> lostAndFound.tryReplace(key, store)).isPresent()) {
+                    recopiedChunkCount.incrementAndGet();
+                } else {
+                    addDamage(manifest, key, repository.openDamagedChunks(manifest.generation()), failure);
+                }
+            });
+        });
+    }
+
+    private void addDamage(Manifest manifest, ChunkKey key, ChunkDirectory directory, CorruptObjectException failure) {
+        addProblem(
+                manifest.damagedKeys().contains(key)
+                        ? "object " + key.format() + " was damaged in the store when the backup copied it"
+                        : "in the repository at " + directory.formatPath(key.format()) + ", " + failure.getMessage());
     }
 
     private boolean tryRecopy(ChunkKey key, int generation) {

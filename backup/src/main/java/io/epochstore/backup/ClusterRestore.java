@@ -393,8 +393,13 @@ public final class ClusterRestore {
         Manifest manifest = version.getManifest();
         Set<ChunkKey> storedKeys = new HashSet<>(manifest.lostAndFoundKeys());
         ChunkDirectory directory = repository.openDamagedChunks(manifest.generation());
+        var lostAndFound = new LostAndFoundChunks(repository, version, copier);
+        List<ChunkReference> chunks = lostAndFound.listChunks().stream()
+                .filter(chunk -> storedKeys.contains(chunk.key()))
+                .toList();
+        chunks.forEach(copier::addPlanned);
         copier.forEachChunk(
-                version.listLostAndFoundChunks().stream().filter(chunk -> storedKeys.contains(chunk.key())),
+                chunks.stream(),
                 chunk -> findRestoredKey(chunk.key(), buckets).ifPresent(targetKey -> {
                     if (!copier.copyUnlessAbsent(chunk.key(), directory, objects, targetKey)) {
                         reportDamage(
@@ -402,6 +407,14 @@ public final class ClusterRestore {
                                         directory.formatPath(chunk.key().format()),
                                         "a manifest in the repository lists it"),
                                 inPlace);
+                    } else {
+                        // Format 10 has recorded no damage in lost+found, and its backups must stay restorable.
+                        lostAndFound
+                                .findDamage(chunk.key())
+                                .ifPresent(damage -> LoggerFactory.getLogger(ClusterRestore.class)
+                                        .warn(
+                                                "An entry of the restored lost+found is damaged: {}",
+                                                damage.getMessage()));
                     }
                 }));
     }

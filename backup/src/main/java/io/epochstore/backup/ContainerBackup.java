@@ -51,6 +51,7 @@ final class ContainerBackup {
     private final int generation;
     private final Map<String, ChunkKey> damagedKeys = new ConcurrentSkipListMap<>();
     private final Set<Integer> copiedBuckets = new ConcurrentSkipListSet<>();
+    private final Set<ChunkKey> sampledKeys = ConcurrentHashMap.newKeySet();
     private Optional<PartialCopy> base;
     private List<ChunkReference> changedTables = List.of();
     private List<ChunkReference> changedChunks = List.of();
@@ -134,6 +135,10 @@ final class ContainerBackup {
         }
     }
 
+    int getGeneration() {
+        return generation;
+    }
+
     /** Returns the indexes of the source's buckets of which this instance has copied a chunk, or found the copy. */
     Set<Integer> getCopiedBuckets() {
         return copiedBuckets;
@@ -153,6 +158,9 @@ final class ContainerBackup {
             try {
                 changedChunks = version.listDataChunksNotIn(baseVersion.get());
                 changedChunks.forEach(onPlanned);
+                base.flatMap(PartialCopy::cursor)
+                        .ifPresent(cursor -> version.scanExtents(cursor.segmentId(), cursor.offset())
+                                .forEach(extent -> ChunkReference.of(extent).ifPresent(copier::addPlanned)));
                 return;
             } catch (CorruptObjectException failure) {
                 reportBaseDamage(failure);
@@ -176,6 +184,7 @@ final class ContainerBackup {
     }
 
     private void replaceDamagedTables() {
+        version.listTables().forEach(copier::addPlanned);
         copier.forEachChunk(version.listTables().stream(), table -> {
             try {
                 copier.verifyChunk(table.key(), repository.openChunks(generation));
@@ -192,16 +201,22 @@ final class ContainerBackup {
         }
         Set<ChunkKey> omittedKeys = new HashSet<>(base.get().manifest().damagedKeys());
         Stream.concat(changedChunks.stream(), changedTables.stream()).forEach(chunk -> omittedKeys.add(chunk.key()));
+        Set<ChunkKey> lostAndFoundKeys = Set.copyOf(base.get().manifest().lostAndFoundKeys());
         List<ChunkReference> chunks;
         try {
-            chunks = sample.selectChunks(version, chunk -> !omittedKeys.contains(chunk.key()));
+            chunks = sample.selectChunks(version, lostAndFoundKeys, chunk -> !omittedKeys.contains(chunk.key()));
         } catch (CorruptObjectException failure) {
             reportBaseDamage(failure);
             replaceDamagedTables();
             return;
         }
         chunks.forEach(copier::addPlanned);
-        copier.forEachChunk(chunks.stream(), chunk -> recheckChunk(chunk.key()));
+        copier.forEachChunk(chunks.stream(), chunk -> {
+            sampledKeys.add(chunk.key());
+            if (!lostAndFoundKeys.contains(chunk.key()) || version.isReferenced(chunk.key())) {
+                recheckChunk(chunk.key());
+            }
+        });
     }
 
     private void recheckChunk(ChunkKey key) {
@@ -244,23 +259,39 @@ final class ContainerBackup {
         Optional<PartialCopy.Cursor> cursor = base.map(PartialCopy::cursor)
                 .orElse(Optional.of(PartialCopy.Cursor.START))
                 .flatMap(start -> copyExtents(start, deadline));
+        List<ChunkKey> lostAndFoundKeys = copyLostAndFound();
         return new PartialCopy(
-                version.getManifest().withKeys(List.copyOf(damagedKeys.values()), copyLostAndFound()), cursor);
+                version.getManifest().withKeys(List.copyOf(damagedKeys.values()), lostAndFoundKeys), cursor);
     }
 
-    /** Returns the chunks of lost+found that the repository has. The repair's pin keeps them in the source. */
+    /** Returns the chunks of lost+found that the repository has, and records the damaged ones. The repair's pin keeps them in the source. */
     private List<ChunkKey> copyLostAndFound() {
         Set<ChunkKey> storedKeys = ConcurrentHashMap.newKeySet();
-        base.ifPresent(copy -> storedKeys.addAll(copy.manifest().lostAndFoundKeys()));
-        List<ChunkReference> chunks = version.listLostAndFoundChunks();
-        copier.forEachChunk(chunks.stream().filter(chunk -> !storedKeys.contains(chunk.key())), chunk -> {
+        Set<ChunkKey> recheckedKeys = new HashSet<>(sampledKeys);
+        base.ifPresent(copy -> {
+            storedKeys.addAll(copy.manifest().lostAndFoundKeys());
+            recheckedKeys.addAll(copy.manifest().damagedKeys());
+        });
+        var lostAndFound = new LostAndFoundChunks(repository, version, copier);
+        List<ChunkReference> chunks = lostAndFound.listChunks();
+        List<ChunkReference> selected = chunks.stream()
+                .filter(chunk -> !storedKeys.contains(chunk.key()) || recheckedKeys.contains(chunk.key()))
+                .toList();
+        selected.forEach(copier::addPlanned);
+        copier.forEachChunk(selected.stream(), chunk -> {
             ChunkKey key = chunk.key();
-            if (copier.copyUnlessAbsent(key, source.getObjects(), repository.openDamagedChunks(generation), key)) {
+            if (!storedKeys.contains(key)
+                    && copier.copyUnlessAbsent(
+                            key, source.getObjects(), repository.openDamagedChunks(generation), key)) {
                 storedKeys.add(key);
                 copiedBuckets.add(key.bucket());
-            } else {
+            }
+            if (!storedKeys.contains(key)
+                    || (lostAndFound.findDamage(key).isPresent()
+                            && !lostAndFound.tryReplace(key, source.getObjects()))) {
                 LoggerFactory.getLogger(ContainerBackup.class)
-                        .warn("The store lacks the chunk {} of an entry in lost+found", key);
+                        .warn("The backup lacks an intact copy of the chunk {} of an entry in lost+found", key);
+                damagedKeys.put(key.format(), key);
             }
         });
         return chunks.stream()

@@ -1,15 +1,20 @@
 package io.epochstore.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.runtime.Parallel;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes the chunk directories of a repository the buckets of a cluster. One task uses it; methods block.
@@ -18,7 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class Promotion {
     /** No backup has this generation, so no DELETE has ever been sent for its directories. */
-    private static final int UNUSED_GENERATION = 999_999_999;
+    static final int UNUSED_GENERATION = 999_999_999;
 
     private final Repository repository;
     private final Backup backup;
@@ -38,9 +43,39 @@ public final class Promotion {
         // needs.
         int latest = manifests.stream().mapToInt(Manifest::generation).max().orElseThrow();
         // A repeated promotion continues where it began.
-        generation = !repository.hasFormatBucketKey(latest, RestoreIntent.KEY) && hasReplacedChunk(latest, manifests)
+        generation = isBegun(repository, UNUSED_GENERATION)
+                        || (!isBegun(repository, latest) && hasReplacedChunk(latest, manifests))
                 ? UNUSED_GENERATION
                 : latest;
+    }
+
+    /** Returns the promotion that the catalog of {@code repository} records, and throws if there is none. */
+    public static Promotion read(Repository repository) {
+        Catalog catalog = repository.readCatalog();
+        return new Promotion(
+                repository,
+                Stream.concat(catalog.backups().stream(), catalog.dropped().stream())
+                        .filter(backup -> backup.backupId() == catalog.promotedBackupId())
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    /** The catalog that records a promotion can be lost or missed, so the cluster's own objects protect its buckets too. */
+    static void verifyNotBegun(Repository repository, int generation) {
+        checkArgument(
+                !isBegun(repository, generation),
+                "generation %s of the repository has been promoted to a cluster, so the repository cannot change",
+                generation);
+    }
+
+    /** Returns whether the directory {@code bucketPrefix} of {@code repository} has an object that only a cluster's bucket has. */
+    static boolean isClusterBucket(Repository repository, String bucketPrefix) {
+        return repository.hasObject(bucketPrefix + RestoreIntent.KEY)
+                || repository.hasObject(bucketPrefix + ClusterRecord.KEY);
+    }
+
+    private static boolean isBegun(Repository repository, int generation) {
+        return isClusterBucket(repository, repository.openChunks(generation).formatBucketPrefix(0));
     }
 
     /** A duplicate of the DELETE that removed its corrupt predecessor can still execute, and nodes read no spare copy. */
@@ -81,9 +116,11 @@ public final class Promotion {
             }
             return Optional.of(catalog.promoteBackup(backup));
         });
+        Catalog sealed = repository.readCatalog();
+        repository.copyCatalog(sealed.number());
         return new ClusterRestore.InPlace(
                 generation,
-                repository.readCatalog().backups().stream()
+                sealed.backups().stream()
                         .filter(later -> later.backupId() > backup.backupId())
                         .toList());
     }

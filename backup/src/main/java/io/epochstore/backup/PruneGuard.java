@@ -32,6 +32,8 @@ public final class PruneGuard {
     public enum Reason {
         DAMAGE("later backups have damaged bytes that it may have intact"),
         HOLD("it has bytes under a legal hold that later backups lack"),
+        RECOVERABLE_HOLD(
+                "it has deleted or truncated bytes under a legal hold that later backups lack; 'backup list --segments' and 'restore --segment' read them with --recoverable"),
         UNKNOWN_HOLDS(
                 "it has bytes that later backups lack, and the cluster's legal holds cannot be read; pass --store, or --offline to use those of the latest backup"),
         DISCONTINUITY("later backups follow a restore or a repair, and may lack its segments, bytes or attributes"),
@@ -147,12 +149,12 @@ public final class PruneGuard {
                 return Optional.of(Reason.DISCONTINUITY);
             }
             if (currentHolds.isEmpty()) {
-                return Optional.of(Reason.UNKNOWN_HOLDS).filter(_ -> hasOnlyCopy(version, next, _ -> true));
+                return findOnlyCopy(version, next, _ -> true).map(_ -> Reason.UNKNOWN_HOLDS);
             }
             RuleSet rules = StoredVersion.read(repository, latest, containerId)
                     .getRows()
                     .loadRules();
-            return Optional.of(Reason.HOLD).filter(_ -> hasOnlyHeldCopy(version, next, rules, currentHolds.get()));
+            return findOnlyHeldCopy(version, next, rules, currentHolds.get());
         } catch (CorruptObjectException _) {
             return Optional.of(Reason.UNREADABLE);
         }
@@ -165,7 +167,7 @@ public final class PruneGuard {
     }
 
     /** A hold of the latest backup that {@code version} already has under the same id has prevented every removal since. */
-    private static boolean hasOnlyHeldCopy(
+    private static Optional<Reason> findOnlyHeldCopy(
             StoredVersion version, StoredVersion next, RuleSet latestRules, List<SegmentRule.Key> currentHolds) {
         List<SegmentRule.Key> newHolds = currentHolds.stream()
                 .filter(key -> latestRules.findId(key).isEmpty())
@@ -180,22 +182,35 @@ public final class PruneGuard {
                                 .getRulesById()
                                 .entrySet()
                                 .containsAll(holds))) {
-            return false;
+            return Optional.empty();
         }
-        return hasOnlyCopy(
+        return findOnlyCopy(
                 version,
                 next,
                 name -> latestRules.isHeld(name) || newHolds.stream().anyMatch(key -> key.selects(name)));
     }
 
-    private static boolean hasOnlyCopy(StoredVersion version, StoredVersion next, Predicate<String> isSelected) {
+    private static Optional<Reason> findOnlyCopy(
+            StoredVersion version, StoredVersion next, Predicate<String> isSelected) {
         return version.getRows()
                 .scanSegments(0)
                 .filter(segment -> !segment.isPurged() && isSelected.test(segment.name()))
-                .anyMatch(segment -> next.getRows()
-                        .getSegment(segment.segmentId())
-                        .filter(later -> containsBytes(later, segment))
-                        .isEmpty());
+                .map(segment -> compareSegment(segment, next.getRows().getSegment(segment.segmentId())))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    /** A later row in which the bytes are only recoverable does not replace one that retains them, since a plain restore omits those. */
+    private static Optional<Reason> compareSegment(SegmentRow segment, Optional<SegmentRow> later) {
+        if (!segment.isDeleted()
+                && later.filter(row ->
+                                !row.isDeleted() && (row.startOffset() <= segment.startOffset() || segment.isEmpty()))
+                        .isEmpty()) {
+            return Optional.of(Reason.HOLD);
+        }
+        return later.filter(row -> containsBytes(row, segment)).isPresent()
+                ? Optional.empty()
+                : Optional.of(Reason.RECOVERABLE_HOLD);
     }
 
     private static boolean containsBytes(SegmentRow later, SegmentRow segment) {

@@ -1,7 +1,5 @@
 package io.epochstore.backup;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Lists;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.StoredVersion;
@@ -11,7 +9,7 @@ import io.epochstore.backup.repository.ChunkDirectory;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.backup.repository.Repository.StoredChunk;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Parallel;
@@ -25,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -131,6 +130,18 @@ public final class Pruner {
         }
     }
 
+    /**
+     * Drops all backups of a promoted repository, and deletes the chunks outside the buckets of its cluster. Throws until that cluster has
+     * released the pin of the promotion.
+     *
+     * @param openContainer opens a container of the promoted cluster
+     */
+    public Result prunePromotedBackups(IntFunction<ContainerStore> openContainer) {
+        var backups = new PromotedBackups(repository);
+        backups.verifyPinReleased(openContainer);
+        return new Result(backups.deleteBackups(this::deletePaths), deletedChunkCount.get(), /* sweepPending= */ false);
+    }
+
     /** Returns false if an interrupted or concurrent prune has deleted a table or manifest that a diff needs. */
     private boolean tryDeleteDropped(Catalog catalog, int containerId) {
         List<Backup> backups = Stream.concat(catalog.backups().stream(), catalog.dropped().stream())
@@ -178,7 +189,9 @@ public final class Pruner {
                 .collect(Collectors.toSet());
         repository.deleteObjects(version.getManifest().getUnverifiedKeys().stream()
                 .filter(key -> !isNeeded.test(key) && !neededUnverifiedKeys.contains(key))
-                .map(key -> repository.openDamagedChunks(generation).formatPath(key.format()))
+                .flatMap(key -> Stream.of(
+                                repository.openSpareDamagedChunks(generation), repository.openDamagedChunks(generation))
+                        .map(directory -> directory.formatPath(key.format())))
                 .toList());
         deleteChunks(
                 generation, (isContinued ? version.listTablesNotIn(next) : version.listTables()).stream(), isNeeded);
@@ -199,14 +212,9 @@ public final class Pruner {
                 });
     }
 
-    /** The catalog that records a promotion can be lost or missed, so the cluster's own objects protect its buckets too. */
     private void verifyNotPromoted(int generation) {
         if (!unpromotedGenerations.contains(generation)) {
-            checkArgument(
-                    !repository.hasFormatBucketKey(generation, RestoreIntent.KEY)
-                            && !repository.hasFormatBucketKey(generation, ClusterRecord.KEY),
-                    "generation %s of the repository has been promoted to a cluster, so the repository cannot change",
-                    generation);
+            Promotion.verifyNotBegun(repository, generation);
             unpromotedGenerations.add(generation);
         }
     }

@@ -75,6 +75,16 @@ public final class ReaderLease implements AutoCloseable {
         isDeletedOnClose = createdMarkers::contains;
     }
 
+    /** Throws {@link BackupFailedException} if {@code failure} is about an object of the backup, and a prune has dropped that despite the lease. */
+    public void explainFailure(RuntimeException failure) {
+        if (failure instanceof CorruptObjectException
+                && !repository.readIntactCatalog().backups().contains(backup)) {
+            throw new BackupFailedException(
+                    "backup %s was pruned during the restore; restore a later one into empty buckets or under an unused name, with credentials that can write in the repository"
+                            .formatted(backup.backupId()));
+        }
+    }
+
     @Override
     public void close() {
         closed.complete(null);

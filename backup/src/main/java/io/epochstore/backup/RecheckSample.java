@@ -3,12 +3,14 @@ package io.epochstore.backup;
 import com.google.common.collect.Streams;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.SegmentRow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -45,14 +47,17 @@ final class RecheckSample {
         return shuffled;
     }
 
-    /** Returns chunks of {@code version} that satisfy {@code isShared}, and charges them to the budget. Blocks. */
-    List<ChunkReference> selectChunks(StoredVersion version, Predicate<ChunkReference> isShared) {
+    /** Returns chunks of {@code version}, and of its lost+found if they are among {@code lostAndFoundKeys}, that satisfy {@code isShared}, and charges them to the budget. Blocks. */
+    List<ChunkReference> selectChunks(
+            StoredVersion version, Set<ChunkKey> lostAndFoundKeys, Predicate<ChunkReference> isShared) {
         if (remainingBytes.get() <= 0) {
             return List.of();
         }
         List<Supplier<Stream<ChunkReference>>> scans = List.of(
                 () -> shuffleElements(version.listTables()).stream(),
                 () -> shuffleElements(version.scanPacks().toList()).stream(),
+                () -> shuffleElements(version.listLostAndFoundChunks()).stream()
+                        .filter(chunk -> lostAndFoundKeys.contains(chunk.key())),
                 () -> scanExtentsFromRandomByte(version).flatMap(extent -> ChunkReference.of(extent).stream()));
         return shuffleElements(scans).stream()
                 .flatMap(Supplier::get)

@@ -100,12 +100,26 @@ public final class SegmentRestore {
         scheduler = environment.scheduler();
         clock = environment.clock();
         this.progress = progress;
-        importId = UUID.nameUUIDFromBytes(new BinaryWriter()
+        var source = new BinaryWriter()
                 .writeUuid(version.getStore().clusterId())
                 .writeLong(backup.backupId())
                 .writeLong(backup.startTimeMillis())
-                .writeLong(segment.segmentId())
-                .toByteArray());
+                .writeLong(segment.segmentId());
+        // A restore with the recoverable bytes has other appends, and so cannot continue one without them.
+        if (version.getRows().getSegment(segment.segmentId()).orElseThrow().startOffset() != segment.startOffset()) {
+            source.writeLong(segment.startOffset());
+        }
+        importId = UUID.nameUUIDFromBytes(source.toByteArray());
+    }
+
+    /** Returns the row that restores the recoverable and retained bytes of {@code segment}. Like an undo, it has no seal or retention limit. */
+    public static SegmentRow includeRecoverableBytes(SegmentRow segment) {
+        return segment.toBuilder()
+                .setStartOffset(segment.getStoredStartOffset())
+                .setState(SegmentRow.State.OPEN)
+                .replaceRetention(RetentionPolicy.KEEP_ALL)
+                .setImportState(segment.importState())
+                .build();
     }
 
     /** Throws if {@code name} belongs to a segment that this restore did not create. Changes nothing. Blocks. */

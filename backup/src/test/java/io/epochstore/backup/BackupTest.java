@@ -3,6 +3,7 @@ package io.epochstore.backup;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -152,6 +153,12 @@ class BackupTest {
                                     TestSite.SMALL_PARTS,
                                     new Progress())
                             .verifyBackup(backup));
+        }
+
+        /** Returns the keys of the last catalog and of its copy. */
+        List<String> listLastCatalogKeys() {
+            int number = site.snapshotRepository().readCatalog().number();
+            return List.of("repository/catalog/V" + number, "repository/catalog-copy/V" + number);
         }
 
         List<Backup> listBackups() {
@@ -416,8 +423,7 @@ class BackupTest {
             Backup backup = fixture.cluster.createBackup();
             var _ = fixture.site.runCommand("promote", host -> host.promoteBackup(backup, List.of()));
             Map<String, byte[]> objects = fixture.site.getObjects(TestSite.REPOSITORY);
-            objects.remove(TestSite.REPOSITORY + "/catalog/V"
-                    + fixture.site.snapshotRepository().readCatalog().number());
+            fixture.listLastCatalogKeys().forEach(objects::remove);
             List<String> chunkKeys = objects.keySet().stream()
                     .filter(key -> key.contains("/chunks/"))
                     .toList();
@@ -430,6 +436,79 @@ class BackupTest {
                     .hasMessageContaining("promoted");
 
             assertThat(objects).containsKeys(chunkKeys.toArray(String[]::new));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void backupWritesNothingInAPromotedRepositoryAfterTheLossOfTheLastCatalog(int lostCopyCount) {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            Backup backup = fixture.cluster.createBackup();
+            var _ = fixture.site.runCommand("promote", host -> host.promoteBackup(backup, List.of()));
+            Map<String, byte[]> objects = fixture.site.getObjects(TestSite.REPOSITORY);
+            fixture.listLastCatalogKeys().subList(0, lostCopyCount).forEach(objects::remove);
+            Set<String> keys = Set.copyOf(objects.keySet());
+            fixture.appendChunks(1);
+
+            assertThatThrownBy(fixture.cluster::createBackup).hasMessageContaining("promoted");
+            fixture.startFollower();
+            fixture.site.sleep(Duration.ofMinutes(2));
+
+            assertThat(objects.keySet()).isEqualTo(keys);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repositoryContinuesAfterDamageToItsLastCatalog(boolean isLost) {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            fixture.cluster.createBackup();
+            Backup second = fixture.cluster.createBackup();
+            fixture.site
+                    .getObjects(TestSite.REPOSITORY)
+                    .computeIfPresent(fixture.listLastCatalogKeys().getFirst(), (_, bytes) -> {
+                        bytes[20] ^= 1;
+                        return isLost ? null : bytes;
+                    });
+            fixture.appendChunks(1);
+
+            Backup third = fixture.cluster.createBackup();
+            fixture.pruneBackups(1L);
+
+            assertThat(fixture.listBackups()).containsExactly(second, third);
+            assertThat(fixture.site.verifyBackups()).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chunksOutsideAPromotedClusterAreDeletedAfterTheReleaseOfItsPin(boolean copiesChunks) {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            Backup backup = copiesChunks ? fixture.replaceChunkWithLateDelete() : fixture.cluster.createBackup();
+            List<String> bucketNames =
+                    fixture.site.runCommand("promote", host -> host.promoteBackup(backup, List.of()));
+            var promoted = new TestCluster(fixture.site, bucketNames);
+            Function<TestSite.Host, Pruner.Result> prune =
+                    host -> new Pruner(host.openRepository()).prunePromotedBackups(promoted.openContainers(host));
+            assertThatThrownBy(() -> fixture.site.runCommand("prune", prune)).hasMessageContaining("pin release 1");
+            assertThat(fixture.site.verifyBackups()).isEmpty();
+            promoted.callOwner(CONTAINER_ID, owner -> owner.getPins().releasePin(ClusterRestore.PROMOTION_PIN_ID));
+
+            for (int runCount = 0; runCount < 2; runCount++) {
+                assertThat(fixture.site.runCommand("prune", prune).droppedBackupIds())
+                        .containsExactly(1L);
+            }
+
+            assertThat(fixture.listBackups()).isEmpty();
+            assertThat(fixture.site.snapshotRepository().listChunks())
+                    .allMatch(chunk ->
+                            (TestSite.REPOSITORY + "/" + chunk.path()).startsWith(bucketNames.getFirst() + "/"));
+            fixture.segment.verifyRestored(promoted, backup);
+            assertThat(promoted.runFsck().problems()).isEmpty();
+            assertThatThrownBy(fixture.cluster::createBackup).hasMessageContaining("promoted");
         });
     }
 
@@ -697,6 +776,7 @@ class BackupTest {
         runScenario(fixture -> {
             fixture.appendChunks(40);
             List<StoreRequest> requests = fixture.recordRequests("backup");
+            var progress = new Progress();
             Set<Long> pinIds = new HashSet<>();
             CompletableFuture<Backup> backup = fixture.site
                     .environment
@@ -709,7 +789,7 @@ class BackupTest {
                                             host,
                                             new CopySettings(200, 100_000, 0),
                                             new PinSettings(PIN_TIMEOUT, Duration.ofMillis(500)),
-                                            new Progress())));
+                                            progress)));
             while (!backup.isDone()) {
                 fixture.segment.appendBytes(100);
                 fixture.cluster
@@ -719,9 +799,32 @@ class BackupTest {
             }
 
             assertThat(pinIds).hasSizeGreaterThan(2);
+            assertThat(progress.getTotals().finishedBytes())
+                    .isEqualTo(progress.getTotals().plannedBytes());
             assertThat(requests.stream().map(StoreRequest::key).filter(key -> key.matches("source0/.*/segment/.*")))
                     .doesNotHaveDuplicates();
             fixture.segment.verifyRestored(fixture.restoreBackup(backup.resultNow()), backup.resultNow());
+        });
+    }
+
+    @Test
+    void durationOfAFullCopyIncludesAllItsAttempts() {
+        runScenario(fixture -> {
+            fixture.appendChunks(40);
+
+            fixture.site.runCommand("backup", host -> {
+                var creator = new BackupCreator(
+                        fixture.cluster.openRepository(host),
+                        fixture.cluster.connect(host),
+                        new CopySettings(200, 100_000, 0),
+                        new PinSettings(PIN_TIMEOUT, Duration.ofMillis(500)),
+                        new Progress());
+                long startMillis = fixture.site.simulation.getTimeMillis();
+                Backup backup = creator.createBackup();
+                return assertThat(creator.getLastDuration().toMillis())
+                        .isGreaterThan(2 * (backup.endTimeMillis() - backup.startTimeMillis()))
+                        .isCloseTo(fixture.site.simulation.getTimeMillis() - startMillis, withinPercentage(5));
+            });
         });
     }
 
@@ -844,7 +947,7 @@ class BackupTest {
             fixture.cluster.createBackup();
             Map<String, byte[]> objects = fixture.site.getObjects(TestSite.REPOSITORY);
             requireNonNull(objects.get("repository/repository"))[20] ^= 1;
-            requireNonNull(objects.get("repository/catalog/V4"))[20] ^= 1;
+            fixture.listLastCatalogKeys().forEach(key -> requireNonNull(objects.get(key))[20] ^= 1);
 
             assertThat(fixture.site.snapshotRepository().readIntactCatalog().backups())
                     .containsExactly(first);
@@ -904,6 +1007,40 @@ class BackupTest {
             assertThat(fixture.listBackups()).contains(abandoned);
             fixture.site.sleep(Duration.ofMinutes(2));
             assertThat(fixture.listBackups()).doesNotContain(abandoned);
+        });
+    }
+
+    @Test
+    void followerKeepsTheBackupOfAReaderThatCannotWrite() {
+        runScenario(fixture -> {
+            fixture.site.runCommand("operator", fixture.cluster::openRepository);
+            fixture.startFollower();
+            fixture.site.sleep(Duration.ofMinutes(1));
+            fixture.site.store.setFaultInjector(
+                    request -> request.clientName().startsWith("restore") && request.operation() == Operation.CREATE
+                            ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                            : new StoreFault.None());
+
+            List<String> failures = new ArrayList<>();
+            fixture.site.runCommand("restore", host -> {
+                Repository repository = host.openRepository();
+                try (ReaderLease lease = ReaderLease.acquire(
+                        repository, () -> repository.readCatalog().backups().getLast(), 7, Duration.ofHours(1))) {
+                    host.getEnvironment().scheduler().sleep(Duration.ofMinutes(3));
+                    try {
+                        var _ = repository.readManifest(lease.getBackup(), CONTAINER_ID);
+                    } catch (CorruptObjectException failure) {
+                        assertThatThrownBy(() -> lease.explainFailure(failure))
+                                .hasMessageContaining("was pruned during the restore");
+                        failures.add(failure.getMessage());
+                    }
+                    return lease;
+                }
+            });
+
+            KnownBug.expectFailure(
+                    "bug-read-only-restore-has-no-lease",
+                    () -> assertThat(failures).isEmpty());
         });
     }
 
@@ -1021,6 +1158,50 @@ class BackupTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyHeldByteCanBeRestoredFromTheBackupsThatAPruneKeeps(boolean truncates) {
+        runScenario(fixture -> {
+            TestCluster cluster = fixture.cluster;
+            cluster.setGracePeriod(Duration.ofMinutes(5));
+            fixture.segment.appendBytes(100);
+            cluster.createBackup();
+            fixture.segment.appendBytes(100);
+            if (truncates) {
+                fixture.segment.truncateTo(150);
+            } else {
+                fixture.segment.delete();
+            }
+            Backup duringGracePeriod = cluster.createBackup();
+            fixture.site.sleep(Duration.ofMinutes(10));
+            cluster.createBackup();
+            var hold = new SegmentRule.Hold(new SegmentRule.Key("case", "truck", /* isPrefix= */ false), "");
+            cluster.callOwner(
+                    CONTAINER_ID,
+                    owner -> owner.getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
+
+            assertThat(fixture.site.pruneUnprotectedBackups(
+                            host -> cluster.connect(host).readHolds()))
+                    .isEqualTo(Map.of(1L, PruneGuard.Reason.HOLD, 2L, PruneGuard.Reason.RECOVERABLE_HOLD));
+
+            fixture.site.runCommand("restore", host -> {
+                StoredVersion version = StoredVersion.read(host.openRepository(), duringGracePeriod, CONTAINER_ID);
+                return new SegmentRestore(
+                                duringGracePeriod,
+                                version,
+                                SegmentRestore.includeRecoverableBytes(version.scanRecoverable("truck")
+                                        .findFirst()
+                                        .orElseThrow()),
+                                new TestSegmentTarget(
+                                        cluster, host.getEnvironment().scheduler(), CONTAINER_ID),
+                                host.getEnvironment(),
+                                new Progress())
+                        .restoreSegment("copy");
+            });
+            fixture.segment.verifyAllBytes(cluster, "copy");
+        });
+    }
+
     @Test
     void pruneWithoutTheCurrentHoldsKeepsOnlyTheLastCopyOfRemovedBytes() {
         runScenario(fixture -> {
@@ -1103,7 +1284,7 @@ class BackupTest {
             List<ChunkReference> selected = Stream.generate(
                             () -> new RecheckSample(128 << 10, fixture.site.environment.random()))
                     .limit(500)
-                    .flatMap(sample -> sample.selectChunks(version, _ -> true).stream())
+                    .flatMap(sample -> sample.selectChunks(version, Set.of(), _ -> true).stream())
                     .toList();
 
             assertThat(selected).hasSize(500).containsAll(version.scanChunks().toList());

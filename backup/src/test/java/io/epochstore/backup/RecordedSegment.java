@@ -152,6 +152,12 @@ final class RecordedSegment {
                 label + " has other bytes");
     }
 
+    /** Throws unless {@code copyName} has every byte that was appended, including the removed ones. */
+    void verifyAllBytes(TestCluster source, String copyName) {
+        assertThat(readBytes(source, source.callOwner(containerId, owner -> owner.getSegmentInfo(copyName))))
+                .isEqualTo(generateBytes(0, (int) getLength()));
+    }
+
     private byte[] readBytes(TestCluster source, SegmentInfo info) {
         return source.callOwner(
                 containerId,

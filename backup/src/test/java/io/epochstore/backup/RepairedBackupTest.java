@@ -1,19 +1,29 @@
 package io.epochstore.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.AttributeTables;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.table.TableChunkDecoder;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.repair.Decision;
@@ -27,8 +37,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -151,6 +165,142 @@ class RepairedBackupTest {
             segment.verifyRestored(restored, backup, name);
             assertThat(restored.runFsck().problems()).isEmpty();
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true"})
+    void corruptCopyOfAChunkOfLostAndFoundIsReportedAndReplaced(long seed, boolean isReplacedByBackup) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = createClusterWithLostAndFound(site);
+            Backup backup = cluster.createBackup();
+            findSegmentChunk(site.getObjects(TestSite.REPOSITORY)).getValue()[7] ^= 1;
+            assertThat(site.verifyBackups()).singleElement().asString().contains("/damaged/");
+            site.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.DELETE
+                            && request.key().startsWith(TestSite.REPOSITORY)
+                    ? new StoreFault.Duplicate(Duration.ofMinutes(1))
+                    : new StoreFault.None());
+
+            if (isReplacedByBackup) {
+                assertThat(cluster.createBackup().damagedChunkCount()).isZero();
+            } else {
+                assertThat(site.runCommand(
+                                        "verify",
+                                        host -> new BackupVerifier(
+                                                        host.openRepository(),
+                                                        Optional.of(cluster.connect(host)
+                                                                .getObjects()),
+                                                        TestSite.SMALL_PARTS,
+                                                        new Progress())
+                                                .verifyBackup(backup))
+                                .recopiedChunkCount())
+                        .isOne();
+            }
+            site.sleep(Duration.ofMinutes(2));
+
+            assertThat(site.verifyBackups()).isEmpty();
+            TestCluster restored = restoreBackup(site, backup);
+            assertThat(restored.runFsck().lostAndFound())
+                    .isNotEmpty()
+                    .allSatisfy(entry ->
+                            assertThat(restored.exportEntry(0, entry)).isEqualTo(cluster.exportEntry(0, entry)));
+            commitDecision(cluster, new Decision.Release(/* discardsLostAndFound= */ true));
+            cluster.createBackup();
+            pruneEarlierBackups(site, Pruner.Sweep.NEVER);
+            assertThat(site.findLeakedObjects()).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true"})
+    void chunkOfLostAndFoundCountsAsDamagedUntilTheSourceHasIt(long seed, boolean isLost) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = createClusterWithLostAndFound(site);
+            Map<String, byte[]> objects = site.getObjects("source0");
+            Map.Entry<String, byte[]> chunk = findSegmentChunk(objects);
+            byte[] corrupt = chunk.getValue().clone();
+            corrupt[7] ^= 1;
+            objects.compute(chunk.getKey(), (_, _) -> isLost ? null : corrupt);
+
+            assertThat(cluster.createBackup().damagedChunkCount()).isOne();
+            cluster.setRecheckBytes(0);
+            Backup damaged = cluster.createBackup();
+            assertThat(damaged.damagedChunkCount()).isOne();
+            assertThat(site.verifyBackups()).hasSize(2);
+            assertThat(restoreBackup(site, damaged).runFsck().lostAndFound()).isNotEmpty();
+
+            objects.put(chunk.getKey(), chunk.getValue());
+            assertThat(cluster.createBackup().damagedChunkCount()).isZero();
+            assertThat(site.verifyBackups()).noneMatch(problem -> problem.startsWith("backup 3"));
+        });
+    }
+
+    /** The attributes fill several table chunks, so that the one with the origin lacks the segment's name. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void repairMarksACopyWhoseOriginIsLost(long seed) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            var target = new TestSegmentTarget(cluster, site.environment.scheduler(), 0);
+            UUID importId = UUID.nameUUIDFromBytes(new byte[1]);
+            long copyId = target.beginImport("copy", 0, importId).segmentId();
+            var origin = new Attribute(
+                    new AttributeKey(-4, importId.getLeastSignificantBits()),
+                    AttributeValue.ofLongs(0, 1),
+                    Attribute.NEVER_EXPIRES);
+            List<Attribute> attributes = Stream.concat(
+                            Stream.of(origin),
+                            LongStream.range(0, 200)
+                                    .mapToObj(index -> new Attribute(
+                                            new AttributeKey(7, index),
+                                            AttributeValue.ofLongs(site.choices
+                                                    .random()
+                                                    .longs(10)
+                                                    .toArray()),
+                                            Attribute.NEVER_EXPIRES)))
+                    .toList();
+            target.importMetadata(copyId, importId, new SegmentImports.Metadata(attributes, 0, List.of()));
+            target.finishImport(copyId, importId, /* sealed= */ false, RetentionPolicy.KEEP_ALL);
+            cluster.callOwner(0, Container::checkpointNow);
+            cluster.callOwner(0, Container::collectNow);
+            UUID clusterId = site.runCommand("operator", cluster::openRepository)
+                    .getIdentity()
+                    .clusterId();
+            byte[] originKey = AttributeTables.encodeAttribute(copyId, origin).getKey();
+            Map<String, byte[]> objects = site.getObjects("source0");
+            removeObjects(
+                    site,
+                    cluster,
+                    key -> ChunkKey.parse(key.substring("source0/".length())).orElse(null) instanceof TableKey table
+                            && TableChunkDecoder.decodeRows(clusterId, table, requireNonNull(objects.get(key))).stream()
+                                    .anyMatch(row -> Arrays.equals(row.getKey(), originKey)));
+
+            cluster.runRepair(RepairOptions.DEFAULT);
+
+            Backup backup = cluster.createBackup();
+            StoredVersion version = StoredVersion.read(site.snapshotRepository(), backup, 0);
+            SegmentRow copy = version.scanSegments("copy").findFirst().orElseThrow();
+            assertThat(copy.retentionVersion()).isGreaterThan(SegmentRow.FIRST_RETENTION_VERSION);
+            assertThat(version.getRows().getAttributes().scanSegment(copy.segmentId()))
+                    .filteredOn(attribute -> attribute.key().namespace() == -4)
+                    .containsExactly(
+                            new Attribute(new AttributeKey(-4, 0), AttributeValue.ofLongs(0), Attribute.NEVER_EXPIRES));
+        });
+    }
+
+    private static TestCluster createClusterWithLostAndFound(TestSite site) {
+        TestCluster cluster = TestCluster.format(site, 1, 1);
+        appendChunks(cluster, new RecordedSegment(site, cluster, 0, "truck"), 3);
+        removeObjects(site, cluster, key -> key.contains("/table/"));
+        cluster.runRepair(RepairOptions.DEFAULT);
+        return cluster;
+    }
+
+    private static Map.Entry<String, byte[]> findSegmentChunk(Map<String, byte[]> objects) {
+        return objects.entrySet().stream()
+                .filter(object -> object.getKey().contains("/segment/"))
+                .map(Map.Entry::copyOf)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** The entry names a checkpointed log chunk, mostly in a log bucket that the restored cluster lacks. */

@@ -57,6 +57,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Production containers in the buckets of a {@link TestSite}. Each owner is a process of its own, and a replaced one keeps running. */
@@ -68,7 +69,7 @@ final class TestCluster {
 
     private final TestSite site;
     private final ClusterRecord cluster;
-    private final ContainerConfig config;
+    private ContainerConfig config;
     private final Map<Integer, List<Owner>> ownersByContainer = new TreeMap<>();
     private boolean isTakeoverAllowed;
     private OptionalLong recheckBytes = OptionalLong.empty();
@@ -253,6 +254,12 @@ final class TestCluster {
         return creator.createBackup();
     }
 
+    /** Replaces the owners with ones that keep removed bytes for {@code period}. */
+    void setGracePeriod(Duration period) {
+        config = config.withGc(config.gc().withGracePeriod(period));
+        killOwners();
+    }
+
     void setRecheckBytes(long byteCount) {
         recheckBytes = OptionalLong.of(byteCount);
     }
@@ -267,6 +274,16 @@ final class TestCluster {
                 "backup",
                 host -> createBackup(
                         host, TestSite.SMALL_PARTS, PinSettings.ofTimeout(Duration.ofMinutes(15)), new Progress()));
+    }
+
+    IntFunction<ContainerStore> openContainers(Host host) {
+        MonitoredBuckets buckets = connectBuckets(host);
+        return containerId -> new ContainerStore(
+                buckets.openRetryingStore(),
+                buckets,
+                cluster.clusterId(),
+                containerId,
+                Rereader.withBackoff(host.getEnvironment()));
     }
 
     SourceCluster connect(Host host) {

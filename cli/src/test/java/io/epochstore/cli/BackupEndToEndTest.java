@@ -174,7 +174,23 @@ class BackupEndToEndTest {
             runCommand(0, "segment", "append", "truck", input, server);
             runCommand(0, "backup", "create", repository, "--store=" + root, server);
             runCommand(0, "segment", "erase", "truck", "--yes", server);
+            runCommand(0, "segment", "create", "van", server);
+            runCommand(0, "segment", "append", "van", input, server);
+            runCommand(0, "segment", "delete", "van", server);
             runCommand(0, "backup", "create", repository, "--store=" + root, server);
+
+            String listed = runCommand(0, "backup", "list", "--segments=van", "--recoverable", repository)
+                    .strip();
+            assertThat(listed).startsWith("van\t0\t8\t");
+            runCommand(ExitCodes.NOT_FOUND, "restore", "--segment=van", repository, server);
+            runCommand(
+                    0,
+                    "restore",
+                    "--segment=van",
+                    "--recoverable=" + listed.substring(listed.lastIndexOf('\t') + 1),
+                    repository,
+                    server);
+            assertThat(cluster.client().getSegmentInfo("van").join().length()).isEqualTo(8);
 
             runCommand(0, "hold", "set", "case", "--prefix=tru", server);
 

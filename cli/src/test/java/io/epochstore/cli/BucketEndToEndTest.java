@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +55,42 @@ class BucketEndToEndTest {
             assertThat(runCommand(0, "inspect", "buckets/copy/V3", store)).contains("RETIRED");
             assertThat(runCommand(0, "bucket", "list", "--json", store)).contains("\"record\":3");
             runCommand(0, "fsck", store);
+        }
+    }
+
+    @Test
+    void exportNamesTheUnusableMajorityOfTheLogBuckets(@TempDir Path directory) throws InterruptedException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1);
+                S3Stores stores = cluster.openStores()) {
+            StoreUri root = StoreUri.parse(cluster.processes().getStoreUri());
+            String store = "--store=" + root;
+            cluster.processes().killNodes();
+            runCommand(
+                    0,
+                    "bucket",
+                    "add",
+                    "--log",
+                    root.appendPrefix("a/").toString(),
+                    root.appendPrefix("b/").toString(),
+                    root.appendPrefix("c/").toString(),
+                    store);
+            cluster.processes().startNodes();
+            runCommand(
+                    0,
+                    "segment",
+                    "create",
+                    "truck",
+                    "--server=" + cluster.processes().getNodeAddresses().getFirst());
+            cluster.processes().killNodes();
+            stores.getRetryingStore().delete(List.of("a/cluster", "b/cluster"));
+
+            var error = new StringWriter();
+            int exitCode = Main.createCommandLine()
+                    .setErr(new PrintWriter(error, /* autoFlush= */ true))
+                    .execute("export", "truck", store);
+
+            assertThat(exitCode).isEqualTo(ExitCodes.FAILURE);
+            assertThat(error.toString()).contains("needs a majority of the buckets", "[1, 2] are unreachable");
         }
     }
 

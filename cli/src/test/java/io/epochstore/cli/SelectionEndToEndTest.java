@@ -9,6 +9,7 @@ import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RemovalClient;
 import io.epochstore.client.RetentionPolicy;
+import io.epochstore.client.SegmentImport;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
 import io.epochstore.core.api.NameScope;
@@ -18,6 +19,7 @@ import io.epochstore.objectstore.s3.StoreUri;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -131,6 +133,26 @@ class SelectionEndToEndTest {
                         () -> removals.verifyNoCopies(removals.planErasure(List.of(SegmentSelector.ofName("taxis/1")))))
                 .hasMessageContaining("'copies/1', 'copies/2'");
         runCommand(0, "segment", "erase", "taxis/1", "--prefix=copies/", "--yes", server);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureFailsWhileASegmentWithALostNameOrOriginRemains(boolean isNameLost) {
+        String name = isNameLost ? "lost+found/65536-0" : "unknown/1";
+        if (isNameLost) {
+            client.createSegment(name).join();
+        } else {
+            var requests = new SegmentImport(client, UUID.randomUUID());
+            requests.recordOrigin(requests.begin(name, 0).join().segmentId(), "", 0)
+                    .join();
+        }
+
+        runCommand(ExitCodes.CONFLICT, "segment", "erase", "--prefix=ferries/", "--yes", server);
+        runCommand(0, "segment", "delete", name, server);
+        runCommand(ExitCodes.CONFLICT, "segment", "erase", "ferries/1", "--dry-run", server);
+
+        runCommand(0, "segment", "erase", "ferries/1", "--keep-unidentified", "--yes", server);
+        runCommand(0, "segment", "erase", "ferries/1", name, "--yes", server);
     }
 
     @Test

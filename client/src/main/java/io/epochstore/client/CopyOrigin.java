@@ -33,6 +33,11 @@ record CopyOrigin(long importToken, String sourceName, long copiedOffset) {
                 : Optional.empty();
     }
 
+    /** Returns whether a repair has stored this in place of origins that it may have lost. */
+    boolean isLost() {
+        return sourceName.isEmpty();
+    }
+
     ImportedAttribute toAttribute() {
         return ImportedAttribute.newBuilder()
                 .setNamespaceId(NAMESPACE)

@@ -5,55 +5,62 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ExportAttributesRequest;
 import io.epochstore.protocol.v1.ExportAttributesResponse;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
-/** Finds the segments that have a {@link CopyOrigin} with a selected name, or that may have had such a name. Its methods block. */
+/** Finds the segments that have a {@link CopyOrigin} with a selected name, or may have had one. Its methods block. */
 record CopySearch(EpochstoreClient client, OwnerCalls calls, Predicate<String> isSelected) {
     private static final int MAX_PENDING_SEGMENTS = 64;
 
-    /** A repair gives such a name to a segment whose own is lost. */
-    private static final String SUBSTITUTE_PREFIX = "lost+found/";
+    /** The name that a repair gives to a segment whose own is lost. */
+    private static final Pattern SUBSTITUTE_NAME = Pattern.compile("lost\\+found/[0-9]+-[0-9]+");
 
     private record Candidate(long segmentId, String name, long length) {}
 
-    /** Returns the sorted names of the existing and recoverable copies, unless those are selected too. */
-    List<String> findCopyNames() {
+    /**
+     * The sorted names of existing and recoverable segments that are not selected.
+     *
+     * @param unidentifiedNames the segments whose name or origin a repair has lost
+     */
+    record Result(SortedSet<String> copyNames, SortedSet<String> unidentifiedNames) {}
+
+    Result findCopies() {
+        var result = new Result(new TreeSet<>(), new TreeSet<>());
         List<Candidate> candidates = listCandidates();
+        candidates.stream()
+                .map(Candidate::name)
+                .filter(CopySearch::isSubstituteName)
+                .forEach(result.unidentifiedNames()::add);
         // An export reads only the tables, and only its first page follows a checkpoint.
         Map<Integer, Candidate> byContainerId = new LinkedHashMap<>();
         candidates.forEach(
                 candidate -> byContainerId.put(Routing.getContainerOfSegment(candidate.segmentId()), candidate));
         exportPages(List.copyOf(byContainerId.values()), UnaryOperator.identity(), (candidate, page) -> {});
-        SortedSet<String> names = new TreeSet<>();
-        exportPages(candidates, request -> request.setPrevious(CopyOrigin.PRECEDING_KEY), (candidate, page) -> {
-            if (page.getAttributesList().stream()
-                    .flatMap(attribute -> CopyOrigin.parseAttribute(attribute).stream())
-                    .anyMatch(origin -> isSelected.test(origin.sourceName()))) {
-                names.add(candidate.name());
-            }
-        });
-        return List.copyOf(names);
+        exportPages(
+                candidates,
+                request -> request.setPrevious(CopyOrigin.PRECEDING_KEY),
+                (candidate, page) -> page.getAttributesList().stream()
+                        .flatMap(attribute -> CopyOrigin.parseAttribute(attribute).stream())
+                        .forEach(origin -> {
+                            if (origin.isLost()) {
+                                result.unidentifiedNames().add(candidate.name());
+                            } else if (isSelected.test(origin.sourceName())) {
+                                result.copyNames().add(candidate.name());
+                            }
+                        }));
+        return result;
     }
 
-    /** Returns the sorted substitute names of the existing and recoverable segments in {@code containerIds}, unless those are selected. */
-    List<String> findSubstituteNames(Set<Integer> containerIds) {
-        Map<Long, String> namesById = new HashMap<>();
-        client.listSegments(SUBSTITUTE_PREFIX).forEach(segment -> namesById.put(segment.segmentId(), segment.name()));
-        client.getRemovals()
-                .listRecoverable(SegmentSelector.ofPrefix(SUBSTITUTE_PREFIX))
-                .forEach(segment -> namesById.put(segment.segmentId(), segment.name()));
-        namesById.keySet().removeIf(segmentId -> !containerIds.contains(Routing.getContainerOfSegment(segmentId)));
-        return namesById.values().stream().filter(isSelected.negate()).sorted().toList();
+    private static boolean isSubstituteName(String name) {
+        return SUBSTITUTE_NAME.matcher(name).matches();
     }
 
     /** The end of an import sets a retention policy, so a segment that still has the policy of its creation is no finished copy. */
@@ -61,12 +68,13 @@ record CopySearch(EpochstoreClient client, OwnerCalls calls, Predicate<String> i
         Map<Long, Candidate> candidates = new LinkedHashMap<>();
         // In this order, a segment that is deleted meanwhile is in one of the results.
         client.listSegments("")
-                .filter(segment ->
-                        segment.importOpen() || segment.retentionVersion() > SegmentImport.FIRST_RETENTION_VERSION)
+                .filter(segment -> segment.importOpen()
+                        || segment.retentionVersion() > SegmentImport.FIRST_RETENTION_VERSION
+                        || isSubstituteName(segment.name()))
                 .forEach(segment -> candidates.put(
                         segment.segmentId(), new Candidate(segment.segmentId(), segment.name(), segment.length())));
         client.getRemovals().listRecoverable(SegmentSelector.ofPrefix("")).stream()
-                .filter(segment -> segment.importOpen() || segment.copyToken() != 0)
+                .filter(segment -> segment.importOpen() || segment.copyToken() != 0 || isSubstituteName(segment.name()))
                 .forEach(segment -> candidates.put(
                         segment.segmentId(), new Candidate(segment.segmentId(), segment.name(), segment.length())));
         return candidates.values().stream()

@@ -171,9 +171,14 @@ public final class RemovalClient {
      * {@linkplain ClientConfig#setMaintenanceTimeout maintenance timeout}.
      *
      * @param onContainerScrubbed runs once for each container of the plan
-     * @throws RequestRefusedException afterwards, as {@link #verifyNoCopies} does
+     * @throws RequestRefusedException afterwards, as {@link #verifyNoCopies(ErasurePlan)} does
      */
     public void eraseSegments(ErasurePlan plan, Runnable onContainerScrubbed) {
+        eraseSegments(plan, /* keepsUnidentified= */ false, onContainerScrubbed);
+    }
+
+    /** Like the other overload; see {@link #verifyNoCopies(ErasurePlan, boolean)} for {@code keepsUnidentified}. */
+    public void eraseSegments(ErasurePlan plan, boolean keepsUnidentified, Runnable onContainerScrubbed) {
         calls.runPipelined(
                 plan.segments(),
                 MAX_PENDING_SEGMENTS,
@@ -195,31 +200,38 @@ public final class RemovalClient {
                                 .setAuditToken(calls.createToken())
                                 .build()),
                 response -> onContainerScrubbed.run());
-        verifyNoCopies(plan);
+        verifyNoCopies(plan, keepsUnidentified);
     }
 
     /**
      * Searches all containers for existing and recoverable segments outside {@code plan} that a restore or recovery has copied from a selected
-     * name, directly or not. An erasure does not delete them, since they may have appends of their own. A segment whose name a repair
-     * has lost counts too if it is in a container of the plan, since it may have had a selected name.
+     * name, directly or not. An erasure does not delete them, since they may have appends of their own.
      *
-     * @throws RequestRefusedException with {@link ErrorReason#SEGMENT_EXISTS} and their names, if there is one
+     * @throws RequestRefusedException with {@link ErrorReason#SEGMENT_EXISTS} and their names, if there is one, or a segment whose name or origin a repair has lost
      */
     public void verifyNoCopies(ErasurePlan plan) {
-        var search = new CopySearch(
-                client, calls, name -> plan.selectors().stream().anyMatch(selector -> selector.selects(name)));
-        throwIfAnyRemains(search.findCopyNames(), "are copies of selected ones, and keep their bytes; erase them too");
-        throwIfAnyRemains(
-                search.findSubstituteNames(Set.copyOf(plan.containerIds())),
-                "have lost their names in a repair, and may be selected ones; append what you need of them to other segments, and erase them too");
+        verifyNoCopies(plan, /* keepsUnidentified= */ false);
     }
 
-    private static void throwIfAnyRemains(List<String> names, String explanation) {
+    /** Like the other overload, but accepts the segments whose name or origin a repair has lost if {@code keepsUnidentified}. */
+    public void verifyNoCopies(ErasurePlan plan, boolean keepsUnidentified) {
+        CopySearch.Result found = new CopySearch(
+                        client, calls, name -> plan.selectors().stream().anyMatch(selector -> selector.selects(name)))
+                .findCopies();
+        refuseNames(found.copyNames(), "are copies of selected ones, and keep their bytes; erase them too");
+        if (!keepsUnidentified) {
+            refuseNames(
+                    found.unidentifiedNames(),
+                    "have lost their name or origin in a repair, and may have selected bytes; erase them too, or check them and pass --keep-unidentified");
+        }
+    }
+
+    private static void refuseNames(Set<String> names, String description) {
         if (!names.isEmpty()) {
             throw new RequestRefusedException(
                     ErrorReason.SEGMENT_EXISTS,
                     "%s existing or recoverable segments %s: '%s'"
-                            .formatted(names.size(), explanation, String.join("', '", names)));
+                            .formatted(names.size(), description, String.join("', '", names)));
         }
     }
 

@@ -6,7 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeValue;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.PackKey;
@@ -61,6 +65,10 @@ final class SurvivingRows {
 
     /** The attributes with which a copy records its sources. Each value starts with the offset below which it has their bytes. */
     private static final AttributeRange ORIGIN_RANGE = new AttributeRange(-4, Long.MIN_VALUE, Long.MAX_VALUE);
+
+    /** Stands for origins that may be lost, so that an erasure names the segment. It has no source name, and no token is 0. */
+    private static final Attribute LOST_ORIGIN = new Attribute(
+            new AttributeKey(ORIGIN_RANGE.namespace(), 0), AttributeValue.ofLongs(0), Attribute.NEVER_EXPIRES);
 
     private final SurvivingTables tables;
     private final int containerId;
@@ -218,7 +226,7 @@ final class SurvivingRows {
      */
     void writeRows(long maxSegmentId, long lostEpochCount) {
         for (SegmentDraft segment : segments.getSegments()) {
-            SegmentRow row = segment.toRow();
+            SegmentRow row = segment.keepsBytes() ? markPossibleCopy(segment.toRow()) : segment.toRow();
             if (segment.isLive()) {
                 output.putSegment(row);
                 output.putSegmentName(row.name(), row.segmentId());
@@ -240,6 +248,33 @@ final class SurvivingRows {
         }
         output.putCounter(Counter.NEXT_SERIAL, fencingGeneration + 1);
         output.putCounter(Counter.LAST_COMMIT_TIME, lastCommitTimeMillis);
+    }
+
+    /** Makes an erasure find {@code row} if it may be a copy: it reads the origins of the unfinished imports and of the segments with a later policy. */
+    private SegmentRow markPossibleCopy(SegmentRow row) {
+        boolean isRowLost = row.creationToken() == 0
+                && tables.findLossCause(Table.SEGMENTS.encodeKey(row.segmentId()))
+                        .isPresent();
+        // The token of an import is the second half of a UUID, which starts with the bits 10.
+        boolean mayBeCopy = isRowLost
+                || (row.creationToken() >>> 62 == 2
+                        && (row.isImportOpen() || row.retentionVersion() > SegmentRow.FIRST_RETENTION_VERSION));
+        if (!mayBeCopy || row.name().startsWith(NameScope.SUBSTITUTE_PREFIX)) {
+            return row;
+        }
+        if (tables.findLossCause(Table.ATTRIBUTES.encodeKey(row.segmentId(), ORIGIN_RANGE.namespace()))
+                .isPresent()) {
+            output.getAttributes().putAttribute(row.segmentId(), LOST_ORIGIN);
+        }
+        return isRowLost
+                        && row.canOpenImport()
+                        && !row.isImportOpen()
+                        && output.getAttributes()
+                                .scanDescending(row.segmentId(), ORIGIN_RANGE)
+                                .findAny()
+                                .isPresent()
+                ? row.toBuilder().replaceRetention(row.retention()).build()
+                : row;
     }
 
     private void addLostOperations(ChunkKey cause) {

@@ -6,6 +6,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
@@ -18,6 +19,7 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -167,16 +169,33 @@ public final class ChunkCopier {
         }
     }
 
+    /**
+     * Verifies the bytes of {@code entries} in the chunk {@code key}, and passes the whole chunk to {@code action}.
+     *
+     * @throws CorruptObjectException if they stay absent or corrupt in {@code source}
+     */
+    public void readEntries(ChunkKey key, List<LostAndFoundRow> entries, ObjectStore source, Consumer<ByteBuf> action) {
+        try (LoadedChunk chunk =
+                loadVerified(key, source, loaded -> loaded.verifyEntries(entries, clusterId, scheduler))) {
+            action.accept(chunk.bytes());
+            progress.addTransferred(chunk.bytes().readableBytes());
+        }
+    }
+
     private void storeChunk(LoadedChunk chunk, ObjectStore target) {
         target.create(chunk.key().format(), chunk.bytes());
         progress.addTransferred(chunk.bytes().readableBytes());
     }
 
     private LoadedChunk loadVerified(ChunkKey key, ObjectStore source) {
+        return loadVerified(key, source, chunk -> chunk.verifyContent(clusterId, scheduler));
+    }
+
+    private LoadedChunk loadVerified(ChunkKey key, ObjectStore source, Consumer<LoadedChunk> verifyChunk) {
         return rereader.rereadOnFailure(() -> {
             LoadedChunk chunk = loadChunk(key, source);
             try {
-                chunk.verifyContent(clusterId, scheduler);
+                verifyChunk.accept(chunk);
                 return chunk;
             } catch (RuntimeException failure) {
                 chunk.close();

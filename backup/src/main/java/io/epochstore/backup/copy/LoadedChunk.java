@@ -6,8 +6,10 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.table.TableChunkDecoder;
 import io.epochstore.core.tools.inspect.ChunkVerifier;
+import io.epochstore.core.tools.inspect.LostAndFoundReader;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -36,6 +38,13 @@ record LoadedChunk(ChunkKey key, ByteBuf bytes) implements ObjectStore, AutoClos
                         .verifyChunk(key, reader.readFooter(key), /* includePayload= */ true);
             }
         }
+    }
+
+    /** Throws {@link CorruptObjectException} unless the bytes of {@code entries} can be exported from this chunk. */
+    void verifyEntries(List<LostAndFoundRow> entries, UUID clusterId, Scheduler scheduler) {
+        var reader = new LostAndFoundReader(new ContainerStore(this, clusterId, key.containerId()), scheduler);
+        entries.forEach(entry -> reader.readEntry(key, entry.segmentId(), entry.startOffset(), entry.endOffset())
+                .forEachRemaining(_ -> {}));
     }
 
     @Override

@@ -23,6 +23,12 @@ public final class Progress {
         plannedBytes.addAndGet(sizeBytes);
     }
 
+    /** Removes the unfinished chunks from the planned totals, before an attempt that plans them again. No chunk may be in progress. */
+    public void discardUnfinished() {
+        plannedChunkCount.set(finishedChunkCount.get());
+        plannedBytes.set(finishedBytes.get());
+    }
+
     public void addFinished(long sizeBytes) {
         finishedChunkCount.incrementAndGet();
         finishedBytes.addAndGet(sizeBytes);

@@ -88,6 +88,12 @@ public final class StoredVersion {
                 .flatMap(Optional::stream);
     }
 
+    /** Scans the segments with a name that starts with {@code namePrefix} whose deletion or removed bytes are in their grace period. */
+    public Stream<SegmentRow> scanRecoverable(String namePrefix) {
+        return rows.scanSegments(0)
+                .filter(segment -> !segment.grace().isEmpty() && segment.name().startsWith(namePrefix));
+    }
+
     public List<ChunkReference> listTables() {
         return manifest.version().tables().stream().map(ChunkReference::of).toList();
     }

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
  * One version of a repository's state. Each change creates the next {@code number}, so all changes are serializable.
  *
  * @param number 0 for the empty version, which is not stored
- * @param backups the retained backups, oldest first. The latest one is never dropped
+ * @param backups the retained backups, oldest first. The latest one is dropped only by {@link #dropPromotedBackups}
  * @param dropped the backups that a prune has dropped, and whose objects it may still have to delete
  * @param attemptNumbers the attempts that may have uploaded objects, and have not published a backup
- * @param promotedBackupId the backup that has become a cluster, after which the catalog has no successor, or 0
+ * @param promotedBackupId the backup that has become a cluster, or 0. Only {@link #dropPromotedBackups} follows a promotion
  */
 public record Catalog(
         int number, List<Backup> backups, List<Backup> dropped, List<Integer> attemptNumbers, long promotedBackupId) {
@@ -59,7 +59,7 @@ public record Catalog(
     public void verifyNotPromoted() {
         checkArgument(
                 !isPromoted(),
-                "backup %s of the repository has been promoted to a cluster, so the repository cannot change",
+                "backup %s of the repository has been promoted to a cluster, so the repository cannot change. After 'epochstore pin release 1', 'backup prune --sweep --force' deletes all its backups",
                 promotedBackupId);
     }
 
@@ -103,6 +103,17 @@ public record Catalog(
 
     public Catalog promoteBackup(Backup backup) {
         return createSuccessor(backups, dropped, attemptNumbers.stream(), backup.backupId());
+    }
+
+    /** Returns the successor of a promoted catalog that drops all its backups. */
+    public Catalog dropPromotedBackups() {
+        checkArgument(isPromoted(), "catalog %s records no promotion", number);
+        return new Catalog(
+                number + 1,
+                List.of(),
+                Stream.concat(dropped.stream(), backups.stream()).toList(),
+                List.of(),
+                promotedBackupId);
     }
 
     private Catalog createSuccessor(

@@ -16,7 +16,7 @@ import java.util.function.Function;
  * @param generation names the {@link ChunkDirectory} of its chunks. Within a generation each manifest continues the previous one, so a
  *     key that one has dropped is in no later one
  * @param historyEpoch the first epoch of the container's history, which identifies it
- * @param damagedKeys the referenced chunks of which the source had no intact copy
+ * @param damagedKeys the referenced chunks, and those of lost+found, of which the source had no intact copy
  * @param lostAndFoundKeys the chunks of the version's lost+found that the backup has. They need not be intact
  */
 public record Manifest(

@@ -56,6 +56,7 @@ public final class Repository {
     private static final String IDENTITY_COPY_KEY = "repository-copy";
 
     private static final String CATALOG_PREFIX = "catalog/V";
+    private static final String CATALOG_COPY_PREFIX = "catalog-copy/V";
     private static final String MANIFEST_PREFIX = "manifests/";
     private static final String CHUNK_PREFIX = "chunks/";
     private static final String SPARE_MARKER = "used";
@@ -67,7 +68,7 @@ public final class Repository {
             Pattern.compile(READER_PREFIX + "B([0-9]{1,18})/([0-9a-f]+)/T([0-9]{1,18})");
     private static final Pattern MANIFEST_PATTERN = Pattern.compile(MANIFEST_PREFIX + "A([0-9]{1,9})/c[0-9]+");
     private static final Pattern CHUNK_PATTERN =
-            Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/|spare/)?b[0-9]+/(.+)");
+            Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/)?(?:spare/)?b[0-9]+/(.+)");
     private static final long BLOCK_CACHE_BYTES = 64 << 20;
 
     private final ObjectStore bucket;
@@ -75,6 +76,10 @@ public final class Repository {
     private final Environment environment;
     private final Rereader rereader;
     private final NumberedRecords catalogs;
+
+    /** The creator of a catalog stores its copy before it acts on it. The commands of format 10 and earlier store none. */
+    private final NumberedRecords catalogCopies;
+
     private final SourceRecords sources;
 
     /** Wrong 404s can end a search early, but not below a catalog with which an update has collided. */
@@ -94,7 +99,12 @@ public final class Repository {
     }
 
     /** A listed chunk. {@code path} is its key in the repository's bucket. */
-    public record StoredChunk(String path, int generation, ChunkKey key) {}
+    public record StoredChunk(String path, int generation, ChunkKey key) {
+        /** Returns the prefix of {@code path} that has the layout of one bucket. */
+        public String getBucketPrefix() {
+            return path.substring(0, path.indexOf('/', path.indexOf("/b") + 1) + 1);
+        }
+    }
 
     /** A listed manifest. */
     public record StoredManifest(String path, int attemptNumber) {}
@@ -112,6 +122,8 @@ public final class Repository {
         this.environment = environment;
         rereader = Rereader.withBackoff(environment);
         catalogs = new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_CATALOG, CATALOG_PREFIX);
+        catalogCopies =
+                new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_CATALOG, CATALOG_COPY_PREFIX);
         sources = new SourceRecords(
                 new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_REPOSITORY, SOURCE_PREFIX),
                 rereader);
@@ -188,13 +200,13 @@ public final class Repository {
 
     /** Returns a catalog that was the latest at some time during the call. */
     public Catalog readCatalog() {
-        int number = catalogs.findLatestNumber(highestReadCatalogNumber.get());
+        int number = findLatestCatalogNumber();
         return number == 0 ? Catalog.EMPTY : readCatalog(number).catalog();
     }
 
     /** Like {@link #readCatalog}, but passes over corrupt catalogs, for an operation that changes nothing. The result may lack the latest backups. */
     public Catalog readIntactCatalog() {
-        for (int number = catalogs.findLatestNumber(highestReadCatalogNumber.get()); number > 0; number--) {
+        for (int number = findLatestCatalogNumber(); number > 0; number--) {
             try {
                 return readCatalog(number).catalog();
             } catch (CorruptObjectException failure) {
@@ -217,12 +229,10 @@ public final class Repository {
                 return next;
             }
             // Two processes can propose equal catalogs, and a retried create finds its own object.
-            long token = environment.random().nextLong();
-            var body = new BinaryWriter().writeLong(token);
-            next.get().writeTo(body);
-            catalogs.createIfAbsent(current.number() + 1, body);
-            StoredCatalog stored = readCatalog(current.number() + 1);
-            if (stored.token() == token) {
+            var proposed = new StoredCatalog(environment.random().nextLong(), next.get());
+            proposed.createIn(catalogs);
+            if (readCatalog(current.number() + 1).token() == proposed.token()) {
+                proposed.createIn(catalogCopies);
                 return next;
             }
             current = readCatalog();
@@ -236,12 +246,43 @@ public final class Repository {
                 .orElseGet(this::readCatalog);
     }
 
-    private record StoredCatalog(long token, Catalog catalog) {}
+    /** Stores the copy of the catalog {@code number}, which its creator may have been killed before. */
+    public void copyCatalog(int number) {
+        readCatalog(number).createIn(catalogCopies);
+    }
+
+    private record StoredCatalog(long token, Catalog catalog) {
+        void createIn(NumberedRecords records) {
+            var body = new BinaryWriter().writeLong(token);
+            catalog.writeTo(body);
+            records.createIfAbsent(catalog.number(), body);
+        }
+    }
+
+    private int findLatestCatalogNumber() {
+        int number = catalogs.findLatestNumber(highestReadCatalogNumber.get());
+        while (bucket.exists(catalogCopies.formatKey(number + 1))) {
+            number = catalogs.findLatestNumber(number + 1);
+        }
+        return number;
+    }
 
     private StoredCatalog readCatalog(int number) {
-        String key = catalogs.formatKey(number);
+        try {
+            return readCatalog(catalogs, number);
+        } catch (CorruptObjectException failure) {
+            if (!bucket.exists(catalogCopies.formatKey(number))) {
+                throw failure;
+            }
+            LoggerFactory.getLogger(Repository.class).warn("Using the copy of a catalog: {}", failure.getMessage());
+            return readCatalog(catalogCopies, number);
+        }
+    }
+
+    private StoredCatalog readCatalog(NumberedRecords records, int number) {
+        String key = records.formatKey(number);
         return rereader.rereadOnFailure(() -> {
-            BinaryReader body = catalogs.readBody(key)
+            BinaryReader body = records.readBody(key)
                     .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "catalogs are permanent"));
             highestReadCatalogNumber.accumulateAndGet(number, Math::max);
             return new StoredCatalog(body.readLong(), Catalog.readFrom(body, number));
@@ -309,12 +350,11 @@ public final class Repository {
         return openDirectory(CHUNK_PREFIX + "G" + generation + "/", openSpareChunks(generation));
     }
 
-    /** Returns whether the directory of bucket 0 in {@code generation} has {@code key}, which only a promotion creates there. */
-    public boolean hasFormatBucketKey(int generation, String key) {
-        return bucket.exists(openChunks(generation).formatBucketPrefix(0) + key);
+    public boolean hasObject(String path) {
+        return bucket.exists(path);
     }
 
-    /** Returns the second copies of the chunks that {@link #replaceChunk} has stored. */
+    /** Returns the second copies of the chunks that {@link #replaceChunk(int, ChunkKey, ByteBuf)} has stored. */
     public ChunkDirectory openSpareChunks(int generation) {
         return openDirectory(formatSparePrefix(generation), null);
     }
@@ -329,11 +369,20 @@ public final class Repository {
                 .flatMap(path -> ChunkKey.parse(path.group(2)).stream());
     }
 
-    /** Replaces a corrupt chunk with {@code content}. A duplicate of the DELETE can execute at any later time, so it first stores a spare copy. */
+    /** Replaces a corrupt or absent chunk of {@link #openChunks} with {@code content}. */
     public void replaceChunk(int generation, ChunkKey key, ByteBuf content) {
         createMarker(formatSparePrefix(generation) + SPARE_MARKER);
-        openSpareChunks(generation).create(key.format(), content);
-        ChunkDirectory directory = openChunks(generation);
+        replaceChunk(openChunks(generation), openSpareChunks(generation), key, content);
+    }
+
+    /** Replaces a corrupt or absent chunk of {@link #openDamagedChunks} with {@code content}. */
+    public void replaceDamagedChunk(int generation, ChunkKey key, ByteBuf content) {
+        replaceChunk(openDamagedChunks(generation), openSpareDamagedChunks(generation), key, content);
+    }
+
+    /** A duplicate of the DELETE can execute at any later time, so this first stores a spare copy. */
+    private void replaceChunk(ChunkDirectory directory, ChunkDirectory spares, ChunkKey key, ByteBuf content) {
+        spares.create(key.format(), content);
         deleteObjects(List.of(directory.formatPath(key.format())));
         directory.create(key.format(), content);
     }
@@ -344,7 +393,12 @@ public final class Repository {
 
     /** Returns the chunks of {@code generation} that failed verification in the source or are in its lost+found, as they were there. */
     public ChunkDirectory openDamagedChunks(int generation) {
-        return openDirectory(CHUNK_PREFIX + "G" + generation + "/damaged/", null);
+        return openDirectory(CHUNK_PREFIX + "G" + generation + "/damaged/", openSpareDamagedChunks(generation));
+    }
+
+    /** Returns the second copies of the chunks that {@link #replaceDamagedChunk} has stored. */
+    public ChunkDirectory openSpareDamagedChunks(int generation) {
+        return openDirectory(CHUNK_PREFIX + "G" + generation + "/damaged/spare/", null);
     }
 
     /** Returns the store in which the chunks of {@code manifest} have their original keys. A damaged one has its intact blocks. */

@@ -75,6 +75,7 @@ class RepositoryFormatTest {
 
             assertThat(bucket.getObjects().keySet())
                     .containsExactly(
+                            "catalog-copy/V1",
                             "catalog/V1",
                             "chunks/G2/b0/c7/E3/pack/O6",
                             "chunks/G2/damaged/b4/c7/E3/pack/O7.b4",

@@ -8,6 +8,7 @@ import io.epochstore.backup.BackupCreator;
 import io.epochstore.backup.BackupVerifier;
 import io.epochstore.backup.Follower;
 import io.epochstore.backup.PinSettings;
+import io.epochstore.backup.Promotion;
 import io.epochstore.backup.PruneGuard;
 import io.epochstore.backup.Pruner;
 import io.epochstore.backup.ReaderLease;
@@ -26,7 +27,9 @@ import io.epochstore.cli.output.TextTable;
 import io.epochstore.cli.recovery.RepositoryOption;
 import io.epochstore.cli.store.ClusterStore;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -63,11 +66,16 @@ public final class BackupCommands {
             long addedBytes,
             long damagedChunkCount,
             int addedChunkBucketCount) {
+        /** The duration is that since the backup's last pins. */
         static Summary of(Backup backup) {
+            return of(backup, Duration.ofMillis(backup.endTimeMillis() - backup.startTimeMillis()));
+        }
+
+        static Summary of(Backup backup, Duration duration) {
             return new Summary(
                     backup.backupId(),
                     Instant.ofEpochMilli(backup.startTimeMillis()).toString(),
-                    (backup.endTimeMillis() - backup.startTimeMillis()) / 1000.0,
+                    duration.toMillis() / 1000.0,
                     backup.addedChunkCount(),
                     backup.addedBytes(),
                     backup.damagedChunkCount(),
@@ -151,12 +159,12 @@ public final class BackupCommands {
             releasePinsOnExit(creator);
             if (follow == null) {
                 Backup backup = creator.createBackup();
-                printCreation(backup, printer);
+                printCreation(Summary.of(backup, creator.getLastDuration()), printer);
                 throwIfDamaged(backup);
             } else {
                 var follower = new Follower(repository, creator, () -> safety.verifyLifecycleRules(bucket));
                 follow.followCluster(follower, backup -> {
-                    printCreation(backup, printer);
+                    printCreation(Summary.of(backup, creator.getLastDuration()), printer);
                     // After a failed report, the status shows a higher lag or none.
                     var _ = client.getAdmin().reportReplicaLag(follower.getLag());
                 });
@@ -176,11 +184,25 @@ public final class BackupCommands {
                             description = "Print the segments of a backup whose names start with PREFIX.")
                     @Nullable
                     String namePrefix,
+            @Option(
+                            names = "--recoverable",
+                            description =
+                                    "With --segments, print the segments whose deletion or removed bytes were in their grace period, with their ids.")
+                    boolean recoverable,
             @Mixin BackupSelection selection,
             @Mixin ResultPrinter printer) {
+        checkArgument(namePrefix != null || !recoverable, "--recoverable requires --segments");
         repositoryOption.useRepository(repository -> {
             if (namePrefix != null) {
-                printSegments(repository, selection.selectBackup(repository), namePrefix, printer);
+                Backup backup = selection.selectBackup(repository);
+                for (int containerId : repository.listContainerIds()) {
+                    StoredVersion version = StoredVersion.read(repository, backup, containerId);
+                    if (recoverable) {
+                        version.scanRecoverable(namePrefix).forEach(segment -> printRecoverable(segment, printer));
+                    } else {
+                        version.scanSegments(namePrefix).forEach(segment -> printSegment(segment, printer));
+                    }
+                }
                 return;
             }
             List<Backup> backups = selection.isGiven()
@@ -249,7 +271,15 @@ public final class BackupCommands {
         options.validateOptions();
         holds.validateOptions();
         try (holds) {
-            repositoryOption.useRepository(repository -> pruneRepository(repository, options, holds, printer));
+            repositoryOption.useRepository(repository -> {
+                if (options.isForced()
+                        && options.getSweep() == Pruner.Sweep.ALWAYS
+                        && repository.readCatalog().isPromoted()) {
+                    prunePromotedRepository(repository, repositoryOption.parseUri(), options, printer);
+                } else {
+                    pruneRepository(repository, options, holds, printer);
+                }
+            });
         }
     }
 
@@ -262,37 +292,66 @@ public final class BackupCommands {
             return options.isForced() ? obsolete : guard.selectDroppable(backups, obsolete);
         };
         if (options.isDryRun()) {
-            List<Long> backupIds = selectObsolete.apply(repository.readCatalog().backups()).stream()
-                    .map(Backup::backupId)
-                    .toList();
-            printer.printResult(
-                    ImmutableMap.of("obsoleteBackupIds", backupIds, "protectedBackups", guard.getReasonsByBackupId()),
-                    "Would drop the backups " + backupIds + formatProtectedBackups(guard));
+            printSelection(
+                    selectObsolete.apply(repository.readCatalog().backups()), guard.getReasonsByBackupId(), printer);
             return;
         }
         var pruner = new Pruner(repository);
-        try (var _ = new ProgressReporter(spec, () -> pruner.getDeletedChunkCount() + " chunks deleted")) {
+        try (var _ = startReporter(pruner)) {
             Pruner.Result result = pruner.pruneBackups(selectObsolete, options.getSweep());
             guard.deleteExpiredMarkers();
-            printer.printResult(
-                    ImmutableMap.of(
-                            "droppedBackupIds", result.droppedBackupIds(),
-                            "deletedChunkCount", result.deletedChunkCount(),
-                            "sweepPending", result.sweepPending(),
-                            "protectedBackups", guard.getReasonsByBackupId()),
-                    "Dropped the backups %s, and deleted %s chunks%s%s"
-                            .formatted(
-                                    result.droppedBackupIds(),
-                                    result.deletedChunkCount(),
-                                    formatProtectedBackups(guard),
-                                    result.sweepPending()
-                                            ? "\nThe uploads of a running or interrupted backup stay until a prune after the next complete backup"
-                                            : ""));
+            printPrune(result, guard.getReasonsByBackupId(), printer);
         }
     }
 
-    private static String formatProtectedBackups(PruneGuard guard) {
-        return guard.getReasonsByBackupId().entrySet().stream()
+    private void prunePromotedRepository(
+            Repository repository, StoreUri repositoryUri, PruneOptions options, ResultPrinter printer) {
+        if (options.isDryRun()) {
+            printSelection(repository.readCatalog().backups(), Map.of(), printer);
+            return;
+        }
+        String storeUris = Promotion.read(repository).listFormatPrefixes().stream()
+                .map(prefix -> repositoryUri.appendPrefix(prefix).toString())
+                .collect(Collectors.joining(","));
+        var pruner = new Pruner(repository);
+        try (ClusterStore store = ClusterStore.open(StoreOption.of(storeUris), "backup");
+                var _ = startReporter(pruner)) {
+            printPrune(pruner.prunePromotedBackups(store::openWithLiveLog), Map.of(), printer);
+        }
+    }
+
+    private ProgressReporter startReporter(Pruner pruner) {
+        return new ProgressReporter(spec, () -> pruner.getDeletedChunkCount() + " chunks deleted");
+    }
+
+    private static void printSelection(
+            List<Backup> obsolete, Map<Long, PruneGuard.Reason> reasonsByBackupId, ResultPrinter printer) {
+        List<Long> backupIds = obsolete.stream().map(Backup::backupId).toList();
+        printer.printResult(
+                ImmutableMap.of("obsoleteBackupIds", backupIds, "protectedBackups", reasonsByBackupId),
+                "Would drop the backups " + backupIds + formatProtectedBackups(reasonsByBackupId));
+    }
+
+    private static void printPrune(
+            Pruner.Result result, Map<Long, PruneGuard.Reason> reasonsByBackupId, ResultPrinter printer) {
+        printer.printResult(
+                ImmutableMap.of(
+                        "droppedBackupIds", result.droppedBackupIds(),
+                        "deletedChunkCount", result.deletedChunkCount(),
+                        "sweepPending", result.sweepPending(),
+                        "protectedBackups", reasonsByBackupId),
+                "Dropped the backups %s, and deleted %s chunks%s%s"
+                        .formatted(
+                                result.droppedBackupIds(),
+                                result.deletedChunkCount(),
+                                formatProtectedBackups(reasonsByBackupId),
+                                result.sweepPending()
+                                        ? "\nThe uploads of a running or interrupted backup stay until a prune after the next complete backup"
+                                        : ""));
+    }
+
+    private static String formatProtectedBackups(Map<Long, PruneGuard.Reason> reasonsByBackupId) {
+        return reasonsByBackupId.entrySet().stream()
                 .map(entry -> "\nBackup %s stays without --force: %s"
                         .formatted(entry.getKey(), entry.getValue().getDescription()))
                 .collect(Collectors.joining());
@@ -313,31 +372,38 @@ public final class BackupCommands {
                         Thread.startVirtualThread(creator::releasePins), RELEASE_TIMEOUT)));
     }
 
-    private static void printCreation(Backup backup, ResultPrinter printer) {
+    private static void printCreation(Summary backup, ResultPrinter printer) {
         printer.printResult(
-                Summary.of(backup),
+                backup,
                 "Created backup %s with %s new chunks (%s MB) in %s s"
                         .formatted(
                                 backup.backupId(),
                                 backup.addedChunkCount(),
                                 TextTable.formatMegabytes(backup.addedBytes()),
-                                Summary.of(backup).durationSeconds()));
+                                backup.durationSeconds()));
     }
 
-    private static void printSegments(Repository repository, Backup backup, String namePrefix, ResultPrinter printer) {
-        for (int containerId : repository.listContainerIds()) {
-            StoredVersion.read(repository, backup, containerId)
-                    .scanSegments(namePrefix)
-                    .forEach(segment -> printer.printResult(
-                            ImmutableMap.of(
-                                    "name",
-                                    segment.name(),
-                                    "startOffset",
-                                    segment.startOffset(),
-                                    "length",
-                                    segment.length()),
-                            "%s\t%s\t%s".formatted(segment.name(), segment.startOffset(), segment.length())));
-        }
+    private static void printSegment(SegmentRow segment, ResultPrinter printer) {
+        printer.printResult(
+                ImmutableMap.of(
+                        "name", segment.name(), "startOffset", segment.startOffset(), "length", segment.length()),
+                "%s\t%s\t%s".formatted(segment.name(), segment.startOffset(), segment.length()));
+    }
+
+    private static void printRecoverable(SegmentRow segment, ResultPrinter printer) {
+        printer.printResult(
+                ImmutableMap.of(
+                        "name",
+                        segment.name(),
+                        "startOffset",
+                        segment.getStoredStartOffset(),
+                        "length",
+                        segment.length(),
+                        "recoverableId",
+                        segment.segmentId()),
+                "%s\t%s\t%s\t%s"
+                        .formatted(
+                                segment.name(), segment.getStoredStartOffset(), segment.length(), segment.segmentId()));
     }
 
     private static String formatReport(BackupVerifier.Report report) {

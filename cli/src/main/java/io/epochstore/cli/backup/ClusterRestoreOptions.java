@@ -156,7 +156,8 @@ final class ClusterRestoreOptions {
                                 store,
                                 promote
                                         ? "\nNo inherited chunk is deleted until 'epochstore pin release "
-                                                + ClusterRestore.PROMOTION_PIN_ID + "', which ends the backups."
+                                                + ClusterRestore.PROMOTION_PIN_ID
+                                                + "', which ends the backups. 'backup prune --sweep --force' then deletes their remaining chunks."
                                         : ""));
     }
 

@@ -74,7 +74,7 @@ final class HoldOptions implements AutoCloseable {
         ClusterStore opened = ClusterStore.open(StoreOption.of(uris), "backup");
         stores.add(opened);
         repository.verifyCluster(opened.cluster());
-        return HoldSource.ofStore(opened::openContainer, opened.environment());
+        return HoldSource.ofStore(opened::openWithLiveLog, opened.environment());
     }
 
     @Override

@@ -38,6 +38,7 @@ final class LeasedRestore {
                 } else {
                     lease.keepOtherLeases();
                 }
+                lease.explainFailure(failure);
                 throw failure;
             }
         }

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -57,6 +59,13 @@ final class SegmentRestoreOptions {
                     "Accept a segment that a repair had suspended, or an unfinished copy, although it may lack appends. Its retention policy is omitted.")
     private boolean reopen;
 
+    @Option(
+            names = "--recoverable",
+            paramLabel = "ID",
+            description =
+                    "Restore the deleted or truncated segment with this id from 'backup list --segments --recoverable', with the bytes that were in their grace period.")
+    private @Nullable Long recoverableId;
+
     private record Source(StoredVersion version, SegmentRow segment) {}
 
     void restoreSegments(
@@ -69,13 +78,14 @@ final class SegmentRestoreOptions {
                 newName == null || names.size() == 1,
                 "--as requires exactly one --segment, but there are %s",
                 names.size());
+        checkArgument(
+                recoverableId == null || names.size() == 1,
+                "--recoverable requires exactly one --segment, but there are %s",
+                names.size());
         checkArgument(copy.toSettings().maxBytesPerSecond() == 0, "--max-rate does not apply to --segment");
         List<Source> sources = names.stream()
                 .distinct()
-                .map(name -> findSegment(repository, backup, name)
-                        .orElseThrow(() -> new CommandFailedException(
-                                ExitCodes.NOT_FOUND,
-                                "backup %s has no segment '%s'".formatted(backup.backupId(), name))))
+                .map(name -> requireSegment(repository, backup, name))
                 .toList();
         try (EpochstoreClient client = connection.connectClient();
                 var _ = copy.startReporter()) {
@@ -120,7 +130,8 @@ final class SegmentRestoreOptions {
                     restores.keySet(),
                     keepAll,
                     (name, policy) -> Objects.requireNonNull(restores.get(name)).wouldRemoveBytes(policy),
-                    name -> findSegment(repository, backup, name).isEmpty(),
+                    name -> findSegment(readVersion(repository, backup, name), name)
+                            .isEmpty(),
                     printer);
         }
     }
@@ -158,11 +169,42 @@ final class SegmentRestoreOptions {
         return names + " as " + newName;
     }
 
-    private static Optional<Source> findSegment(Repository repository, Backup backup, String name) {
-        StoredVersion version = StoredVersion.read(
+    private Source requireSegment(Repository repository, Backup backup, String name) {
+        StoredVersion version = readVersion(repository, backup, name);
+        Supplier<List<SegmentRow>> listRecoverable = () -> version.scanRecoverable(name)
+                .filter(row -> row.name().equals(name))
+                .toList();
+        Optional<Source> source = recoverableId == null
+                ? findSegment(version, name)
+                : listRecoverable.get().stream()
+                        .filter(row -> recoverableId.equals(row.segmentId()))
+                        .findFirst()
+                        .map(row -> new Source(version, SegmentRestore.includeRecoverableBytes(row)));
+        return source.orElseThrow(() -> new CommandFailedException(
+                ExitCodes.NOT_FOUND,
+                "backup %s has no segment '%s'%s%s"
+                        .formatted(
+                                backup.backupId(),
+                                name,
+                                recoverableId == null ? "" : " with recoverable id " + recoverableId,
+                                listRecoverable.get().stream()
+                                        .map(row ->
+                                                "; --recoverable %s restores a removed one with the offsets %s to %s"
+                                                        .formatted(
+                                                                row.segmentId(),
+                                                                row.getStoredStartOffset(),
+                                                                row.length()))
+                                        .collect(Collectors.joining()))));
+    }
+
+    private static StoredVersion readVersion(Repository repository, Backup backup, String name) {
+        return StoredVersion.read(
                 repository,
                 backup,
                 Routing.getContainerOfName(name, repository.getIdentity().containerCount()));
+    }
+
+    private static Optional<Source> findSegment(StoredVersion version, String name) {
         MetadataView rows = version.getRows();
         return rows.getSegmentId(name).flatMap(rows::getSegment).map(row -> new Source(version, row));
     }

@@ -83,7 +83,13 @@ public final class ContainerCommands {
             ContainerSelection.Task task) {
         selection.validateSelection();
         try (EpochstoreClient client = connection.connectClient();
-                var _ = new ProgressReporter(spec, () -> formatUnreachableBuckets(client.getAdmin()))) {
+                var _ = new ProgressReporter(spec, () -> {
+                    String unreachableBuckets = formatUnreachableBuckets(client.getAdmin());
+                    if (!unreachableBuckets.isEmpty()) {
+                        selection.admitFurtherTasks();
+                    }
+                    return unreachableBuckets;
+                })) {
             selection.runTask(client, printer, resultVerb, task);
         }
     }

@@ -52,6 +52,12 @@ public final class EraseCommand implements Runnable {
             description = "Name the backups of this repository that still hold the segments. May be repeated.")
     private List<String> repositoryUris = new ArrayList<>();
 
+    @Option(
+            names = "--keep-unidentified",
+            description =
+                    "Succeed although segments remain whose name or origin a repair has lost, and which may have selected bytes.")
+    private boolean keepUnidentified;
+
     @Mixin
     private Confirmation confirmation;
 
@@ -84,7 +90,7 @@ public final class EraseCommand implements Runnable {
                 confirmation.confirmChange("irrecoverably erase " + effect);
             }
             if (confirmation.isDryRun()) {
-                client.getRemovals().verifyNoCopies(plan);
+                client.getRemovals().verifyNoCopies(plan, keepUnidentified);
             } else {
                 var scrubbedCount = new AtomicInteger();
                 try (var _ = new ProgressReporter(
@@ -92,7 +98,7 @@ public final class EraseCommand implements Runnable {
                         () -> "Scrubbed %s of %s containers"
                                 .formatted(
                                         scrubbedCount.get(), plan.containerIds().size()))) {
-                    client.getRemovals().eraseSegments(plan, scrubbedCount::incrementAndGet);
+                    client.getRemovals().eraseSegments(plan, keepUnidentified, scrubbedCount::incrementAndGet);
                 }
             }
             Map<String, BackupSearch.Result> backups = new LinkedHashMap<>();
@@ -134,6 +140,9 @@ public final class EraseCommand implements Runnable {
                 confirmation.isDryRun()
                         ? "Would erase " + effect
                         : "Erased " + effect + ". No object of the store holds them, or an earlier selected segment");
+        if (keepUnidentified) {
+            lines.add("Segments whose name or origin a repair has lost keep their bytes");
+        }
         if (unmatchedCount > 0) {
             lines.add(unmatchedCount
                     + " arguments select no segment: they are misspelled, or their segments were already removed");

@@ -3,11 +3,14 @@ package io.epochstore.cli.recovery;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.SegmentRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import org.slf4j.LoggerFactory;
 
 /** Finds the backups that an erasure does not reach. */
 public final class BackupSearch {
@@ -42,11 +45,7 @@ public final class BackupSearch {
                                 containerId < repository.getIdentity().containerCount())
                         .gather(Gatherers.mapConcurrent(
                                 MAX_CONCURRENT_CONTAINERS,
-                                (Integer containerId) -> StoredVersion.read(repository, backup, containerId)
-                                        .getRows()
-                                        .scanSegments(0)
-                                        .map(SegmentRow::name)
-                                        .anyMatch(isSelected)))
+                                (Integer containerId) -> hasSegment(repository, backup, containerId, isSelected)))
                         .toList();
                 (matches.contains(true) ? result.withSegment() : result.withPossibleRemnants()).add(backup.backupId());
             }
@@ -59,5 +58,24 @@ public final class BackupSearch {
             }
         });
         return result;
+    }
+
+    /** A prune, or the audit of a promoted cluster, may have deleted the tables. Such a backup can still have remnants. */
+    private static boolean hasSegment(
+            Repository repository, Backup backup, int containerId, Predicate<String> isSelected) {
+        try {
+            return StoredVersion.read(repository, backup, containerId)
+                    .getRows()
+                    .scanSegments(0)
+                    .map(SegmentRow::name)
+                    .anyMatch(isSelected);
+        } catch (CorruptObjectException failure) {
+            LoggerFactory.getLogger(BackupSearch.class)
+                    .warn(
+                            "Cannot search backup {}, which may hold the whole segments: {}",
+                            backup.backupId(),
+                            failure.getMessage());
+            return false;
+        }
     }
 }

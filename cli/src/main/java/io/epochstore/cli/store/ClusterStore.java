@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.cli.config.StoreOption;
+import io.epochstore.core.bucket.CitedPlacements;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.bucket.StoreOwnership;
 import io.epochstore.core.format.layout.BucketDirectory;
@@ -15,6 +16,7 @@ import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.tools.inspect.StoredContainer;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.protocol.Routing;
@@ -117,8 +119,26 @@ public record ClusterStore(
                 objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
     }
 
+    /** Like {@link #openContainer}, for a command that reads the live log. Throws at once where each of its reads would time out. Blocks. */
+    public ContainerStore openWithLiveLog(int containerId) {
+        ContainerStore container = openContainer(containerId);
+        if (unusableBuckets.stream().anyMatch(index -> buckets.getRecord().getRole(index) == BucketRecord.Role.LOG)) {
+            List<Integer> logBuckets = CitedPlacements.readPlacement(container.withObjects(stores.getRetryingStore()))
+                    .logBuckets();
+            List<Integer> unusable =
+                    logBuckets.stream().filter(unusableBuckets::contains).toList();
+            if (2 * unusable.size() > logBuckets.size()) {
+                throw new ObjectStoreException(
+                        ObjectStoreException.Kind.TRANSIENT,
+                        "the log of container %s needs a majority of the buckets %s, but %s are unreachable or lack their identity; restore them, or run 'epochstore bucket retire --lost'"
+                                .formatted(containerId, logBuckets, unusable));
+            }
+        }
+        return container;
+    }
+
     StoredSegment openSegment(String name) {
-        return new StoredContainer(openContainer(getContainerOfName(name)), environment).openSegment(name);
+        return new StoredContainer(openWithLiveLog(getContainerOfName(name)), environment).openSegment(name);
     }
 
     int getContainerOfName(String name) {

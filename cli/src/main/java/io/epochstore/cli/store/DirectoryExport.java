@@ -97,7 +97,7 @@ final class DirectoryExport {
             List<Integer> containerIds, BiFunction<Integer, StoredContainer, List<String>> selectNames) {
         int taskCount = MAX_CONCURRENT_SEGMENTS / Math.clamp(containerIds.size(), 1, MAX_CONCURRENT_CONTAINERS);
         runInParallel(MAX_CONCURRENT_CONTAINERS, containerIds.stream(), containerId -> {
-            var container = new StoredContainer(store.openContainer(containerId), store.environment(), cache);
+            var container = new StoredContainer(store.openWithLiveLog(containerId), store.environment(), cache);
             Queue<String> names = new ConcurrentLinkedQueue<>(selectNames.apply(containerId, container));
             runInParallel(
                     taskCount, Stream.generate(container::copy).limit(Math.min(taskCount, names.size())), copy -> {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** The placement in each container's last intact epoch record. In a backup, these may cite bucket records that it lacks. */
-record CitedPlacements(List<EpochPlacement> placements) {
+public record CitedPlacements(List<EpochPlacement> placements) {
     private static final int MAX_CONCURRENT_CONTAINERS = 16;
 
     /** Reads only the format buckets. Blocks. */
@@ -49,7 +49,7 @@ record CitedPlacements(List<EpochPlacement> placements) {
     }
 
     /** Lists, because the epoch records of a backup may have gaps. */
-    private static EpochPlacement readPlacement(ContainerStore store) {
+    public static EpochPlacement readPlacement(ContainerStore store) {
         String recordKey = new EpochKey(store.containerId(), 0).format();
         return KeyListing.streamKeys(store.objects(), recordKey.substring(0, recordKey.lastIndexOf('/') + 1))
                 .flatMap(key -> ChunkKey.parse(key).stream())
