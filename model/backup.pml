@@ -66,7 +66,7 @@ end:
 proctype run_backup(bit id) {
 end:
   do
-  :: d_step { SELF.phase == IDLE && attempt_count < MAX_ATTEMPTS ->
+  :: d_step { SELF.phase == IDLE && attempt_count < MAX_ATTEMPTS && backup_count < MAX_ATTEMPTS ->
        SELF.base_id = backup_count; SELF.base_number = attempt_count; SELF.phase = BASE_READ }
   /* The diff may use the latest backup as the base, since the registration fails if that is another one. */
   :: d_step { SELF.phase == BASE_READ ->
@@ -87,10 +87,18 @@ end:
   :: d_step { SELF.phase == COPYING && IS_BASE_LATEST && SELF.history == history && attempt_count < MAX_ATTEMPTS ->
        SELF.pending_chunks = IN_GENERATION(live_keys, SELF.generation) & ~(SELF.chunks & ~SELF.pending_chunks);
        SELF.chunks = IN_GENERATION(live_keys, SELF.generation); SELF.base_number = attempt_count; SELF.number = 0; SELF.phase = PINNED }
-  :: d_step { SELF.phase == COPYING && IS_COPIED && MAY_PUBLISH ->
+  :: d_step { SELF.phase == COPYING && IS_COPIED && MAY_PUBLISH && backup_count < MAX_ATTEMPTS ->
        backup_count++; backup_chunks[backup_count] = SELF.chunks; retained_backups = retained_backups | BIT(backup_count);
        unpublished_attempts = unpublished_attempts & ~BIT(SELF.number);
        latest_base_number = SELF.base_number; latest_generation = SELF.generation; latest_history = SELF.history;
+       reset_attempt() }
+  /* The container does not serve, so the backup of the others repeats its latest version. It uploads nothing, and needs no number. */
+  :: d_step { SELF.phase == BASE_READ && backup_count > 0 && IS_BASE_LATEST ->
+       backup_count++; backup_chunks[backup_count] = backup_chunks[backup_count - 1];
+       retained_backups = retained_backups | BIT(backup_count);
+#ifdef MUTANT_REPEATED_VERSION_SUPERSEDES_ATTEMPTS
+       latest_base_number = SELF.base_number;
+#endif
        reset_attempt() }
   :: d_step { SELF.phase != IDLE -> reset_attempt() }
   od

@@ -28,7 +28,7 @@ also compares the version. This was found by reasoning about a retry that seed 5
 
 The design gave each container its own sequence of manifests, and a backup named one of each. That needs a second compare-and-set anyway: a prune can drop a manifest after an
 attempt has published it and before its backup names it. One sequence of catalogs makes every change serializable, and the model of one container is then exact.
-The cost is that one unavailable container fails the whole backup. The others keep their uploads for the next attempt.
+A backup [repeats the previous manifest](../bugs/bug-unavailable-container-stops-backups.md) of a container that does not serve.
 
 After a conflict the attempt starts again with new pins. Merging the two backups by version would also be safe, but needs a second rule for little gain.
 

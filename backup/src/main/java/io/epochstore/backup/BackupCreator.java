@@ -1,7 +1,9 @@
 package io.epochstore.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.math.LongMath;
 import io.epochstore.backup.copy.ChunkCopier;
 import io.epochstore.backup.copy.ChunkReference;
@@ -12,6 +14,7 @@ import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.PinnedVersion;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -60,7 +64,7 @@ public final class BackupCreator {
     private volatile @Nullable PinLease currentLease;
     private volatile boolean cancelled;
     private boolean isTakeoverAllowed;
-    private Duration lastDuration = Duration.ZERO;
+    private Report lastReport = new Report(Duration.ZERO, ImmutableSortedMap.of());
     private OptionalLong recheckBytes = OptionalLong.empty();
 
     public BackupCreator(
@@ -79,6 +83,14 @@ public final class BackupCreator {
                 : LongMath.saturatedMultiply(settings.maxBytesPerSecond(), MAX_RECHECK_SECONDS);
         copier = new ChunkCopier(repository.getIdentity().clusterId(), environment, settings, progress);
     }
+
+    /**
+     * What a {@link Backup} does not record.
+     *
+     * @param duration of all attempts
+     * @param failuresByContainerId why the backup has these containers only as they were in the previous one
+     */
+    public record Report(Duration duration, SortedMap<Integer, RuntimeException> failuresByContainerId) {}
 
     /** What the attempts that follow one latest backup have copied. After another backup, a prune may delete it. */
     private record Work(
@@ -99,9 +111,9 @@ public final class BackupCreator {
         recheckBytes = OptionalLong.of(byteCount);
     }
 
-    /** Returns how long the last successful {@link #createBackup()} took. The times of its backup cover only the last attempt. */
-    public Duration getLastDuration() {
-        return lastDuration;
+    /** Returns the report of the last {@link #createBackup()} that has returned a backup. */
+    public Report getLastReport() {
+        return lastReport;
     }
 
     SourceCluster getSource() {
@@ -110,7 +122,7 @@ public final class BackupCreator {
 
     /**
      * Returns a published backup that holds every operation that was acknowledged before the call. If other processes keep publishing
-     * first, it is one of theirs. Blocks.
+     * first, it is one of theirs. If {@link #getLastReport} names containers, it has the start time of the previous backup. Blocks.
      */
     public Backup createBackup() {
         return createBackup(/* mayShare= */ true);
@@ -125,6 +137,7 @@ public final class BackupCreator {
         long startNanos = environment.clock().nanoTime();
         // The base is read before the pins are created, so that no pinned version precedes it.
         Catalog base = repository.readCatalog();
+        int firstBaseNumber = base.number();
         var work = new Work(base);
         var recheck = new RecheckSample(
                 recheckBytes.orElse(
@@ -138,10 +151,14 @@ public final class BackupCreator {
                 if (cancelled) {
                     throw new CancellationException("the backup was cancelled");
                 }
-                Optional<Backup> backup = runAttempt(lease, base, work, recheck, conflictCount >= MAX_CONFLICTS);
+                boolean sharesLatest = conflictCount >= MAX_CONFLICTS
+                        && base.backups().getLast().baseNumber() > firstBaseNumber;
+                Optional<Backup> backup = runAttempt(lease, base, work, recheck, sharesLatest);
                 if (backup.isPresent()) {
                     isTakeoverAllowed = false;
-                    lastDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
+                    lastReport = new Report(
+                            Duration.ofNanos(environment.clock().nanoTime() - startNanos),
+                            ImmutableSortedMap.copyOf(lease.getFailures()));
                     return backup.get();
                 }
             }
@@ -172,7 +189,14 @@ public final class BackupCreator {
     private Optional<Backup> runAttempt(
             PinLease lease, Catalog base, Work work, RecheckSample recheck, boolean sharesLatest) {
         long startTimeMillis = environment.clock().currentTimeMillis();
-        List<PinnedVersion> versions = lease.pinContainers(repository.listContainerIds());
+        Map<Integer, Manifest> repeatedManifests = new ConcurrentHashMap<>();
+        Map<Integer, PinnedVersion> versions = lease.pinContainers(repository.listContainerIds(), containerId -> {
+            work.latestBackup()
+                    .flatMap(latest -> findRepeatableManifest(latest, containerId))
+                    .ifPresent(manifest -> repeatedManifests.put(containerId, manifest));
+            return repeatedManifests.containsKey(containerId);
+        });
+        List<Manifest> manifests;
         List<Integer> addedChunkBuckets;
         int attemptNumber;
         int sourceNumber;
@@ -194,7 +218,12 @@ public final class BackupCreator {
             if (!copyContainers(lease, containers, work, recheck)) {
                 return Optional.empty();
             }
-            addedChunkBuckets = listAddedChunkBuckets(buckets, work);
+            manifests = repository.listContainerIds().stream()
+                    .map(containerId -> requireNonNullElseGet(
+                            repeatedManifests.get(containerId),
+                            () -> requireNonNull(work.copies().get(containerId)).manifest()))
+                    .toList();
+            addedChunkBuckets = listAddedChunkBuckets(buckets, work, manifests);
         } catch (CorruptObjectException failure) {
             // A prune may have deleted the base after a later backup.
             if (repository.readCatalog().findLatest().equals(base.findLatest())) {
@@ -202,16 +231,19 @@ public final class BackupCreator {
             }
             return Optional.empty();
         }
-        List<Manifest> manifests = mapContainers(repository.listContainerIds(), containerId -> {
-            Manifest manifest = requireNonNull(work.copies().get(containerId)).manifest();
-            repository.createManifest(attemptNumber, manifest);
-            return manifest;
-        });
+        Parallel.forEach(
+                environment.scheduler(),
+                "backup-container",
+                MAX_CONCURRENT_CONTAINERS,
+                manifests,
+                manifest -> repository.createManifest(attemptNumber, manifest));
+        // A repeated version proves nothing about later operations, or about the uploads of later attempts.
+        Optional<Backup> repeated = work.latestBackup().filter(_ -> !repeatedManifests.isEmpty());
         var backup = new Backup(
                 base.getNextBackupId(),
                 attemptNumber,
-                base.number(),
-                startTimeMillis,
+                repeated.map(Backup::baseNumber).orElse(base.number()),
+                repeated.map(Backup::startTimeMillis).orElse(startTimeMillis),
                 environment.clock().currentTimeMillis(),
                 addedChunkBuckets,
                 work.added().getTotals().plannedChunkCount(),
@@ -233,16 +265,30 @@ public final class BackupCreator {
         return Optional.of(backup);
     }
 
-    private List<ContainerBackup> prepareContainers(PinLease lease, List<PinnedVersion> versions, Work work) {
+    /** Returns the manifest that can stand for a container without a pin. Kafka's catalog must not precede its partitions, nor one store's containers be mixed with another's. */
+    private Optional<Manifest> findRepeatableManifest(Backup latest, int containerId) {
+        try {
+            return Optional.of(StoredVersion.read(repository, latest, containerId))
+                    .filter(version -> !isTakeoverAllowed
+                            && version.getRows()
+                                    .getSegmentId(KafkaSegments.CATALOG_NAME)
+                                    .isEmpty())
+                    .map(StoredVersion::getManifest);
+        } catch (CorruptObjectException _) {
+            return Optional.empty();
+        }
+    }
+
+    private List<ContainerBackup> prepareContainers(PinLease lease, Map<Integer, PinnedVersion> versions, Work work) {
         List<ContainerBackup> containers = mapContainers(
-                repository.listContainerIds(),
+                versions.keySet().stream().sorted().toList(),
                 containerId -> new ContainerBackup(
                         repository,
                         source,
                         lease,
                         copier,
                         containerId,
-                        versions.get(containerId),
+                        requireNonNull(versions.get(containerId)),
                         work.latestBackup(),
                         Optional.ofNullable(work.copies().get(containerId))));
         if (!isTakeoverAllowed
@@ -260,16 +306,14 @@ public final class BackupCreator {
     }
 
     /** The versions reference a bucket that was retired as lost until their repair, and the repository may have its chunks. */
-    private List<Integer> listAddedChunkBuckets(BucketRecord buckets, Work work) {
+    private List<Integer> listAddedChunkBuckets(BucketRecord buckets, Work work, List<Manifest> manifests) {
         return IntStream.range(buckets.formatBucketCount(), buckets.getBucketCount())
                 .filter(index -> buckets.getRole(index) == BucketRecord.Role.CHUNK)
                 .filter(index -> !buckets.isRetired(index)
                         || (work.buckets().contains(index)
-                                && repository.listContainerIds().stream()
-                                        .map(containerId ->
-                                                requireNonNull(work.copies().get(containerId)))
-                                        .anyMatch(copy ->
-                                                new StoredVersion(repository, copy.manifest()).hasChunkOf(index))))
+                                && manifests.stream()
+                                        .anyMatch(
+                                                manifest -> new StoredVersion(repository, manifest).hasChunkOf(index))))
                 .boxed()
                 .toList();
     }
@@ -289,10 +333,11 @@ public final class BackupCreator {
                 recheck.shuffleElements(containers),
                 container -> container.recheckSharedChunks(recheck));
         var deadline = new ScanDeadline(environment.clock(), pinSettings.maxScanDuration());
-        return !mapContainers(repository.listContainerIds(), containerId -> {
-                    PartialCopy copy = containers.get(containerId).copyDataChunks(deadline);
+        return !mapContainers(containers, container -> {
+                    PartialCopy copy = container.copyDataChunks(deadline);
+                    int containerId = copy.manifest().containerId();
                     work.copies().put(containerId, copy);
-                    work.buckets().addAll(containers.get(containerId).getCopiedBuckets());
+                    work.buckets().addAll(container.getCopiedBuckets());
                     lease.releasePin(containerId);
                     return copy.isComplete();
                 })

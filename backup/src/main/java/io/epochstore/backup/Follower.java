@@ -73,6 +73,13 @@ public final class Follower {
                 if (backup.damagedChunkCount() == 0) {
                     coveredTimeMillis = backup.startTimeMillis();
                 }
+                creator.getLastReport()
+                        .failuresByContainerId()
+                        .forEach((containerId, failure) -> LOGGER.warn(
+                                "Backup {} has container {} only as in the previous one: {}",
+                                backup.backupId(),
+                                containerId,
+                                failure.getMessage()));
                 ownBackups.addLast(backup);
                 onPublished.accept(backup);
                 dropReplacedBackups();
@@ -112,7 +119,9 @@ public final class Follower {
                             Pruner.Sweep.NEVER);
             for (Backup backup : replaced) {
                 PruneGuard.Reason reason = guard.getReasonsByBackupId().get(backup.backupId());
-                if (reason == PruneGuard.Reason.READER || reason == PruneGuard.Reason.UNKNOWN_HOLDS) {
+                if (reason == PruneGuard.Reason.READER
+                        || reason == PruneGuard.Reason.UNKNOWN_HOLDS
+                        || reason == PruneGuard.Reason.REPEATED_CONTAINERS) {
                     continue;
                 }
                 // A comparison can scan whole tables, so it is not repeated for each later backup.

@@ -11,10 +11,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.slf4j.LoggerFactory;
 
 /** The pins of one attempt, which a task renews until they are released. Thread-safe; methods block. */
@@ -30,6 +34,7 @@ final class PinLease implements AutoCloseable {
     private final long pinId;
     private final String reason;
     private final Map<Integer, PinnedVersion> versions = new ConcurrentHashMap<>();
+    private final SortedMap<Integer, RuntimeException> failures = new ConcurrentSkipListMap<>();
     private final Set<Integer> pinnedContainerIds = new ConcurrentSkipListSet<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile CompletableFuture<Void> pinning = CompletableFuture.completedFuture(null);
@@ -48,27 +53,57 @@ final class PinLease implements AutoCloseable {
         });
     }
 
-    /** Returns a version of each of {@code containerIds} that contains everything acknowledged before the call. */
-    List<PinnedVersion> pinContainers(List<Integer> containerIds) {
+    /**
+     * Returns, by container, a version of {@code containerIds} that contains everything acknowledged before the call. It omits those of
+     * {@link #getFailures}, and throws if it can pin none.
+     *
+     * @param mayOmit whether the failure to pin a container is recorded, and not thrown
+     */
+    Map<Integer, PinnedVersion> pinContainers(List<Integer> containerIds, IntPredicate mayOmit) {
         pinning = new CompletableFuture<>();
         try {
             pinInParallel(
-                    containerIds.stream().filter(id -> !source.isPinnedLast(id)).toList());
-            pinInParallel(containerIds.stream().filter(source::isPinnedLast).toList());
+                    containerIds.stream().filter(id -> !source.isPinnedLast(id)).toList(), mayOmit);
+            pinInParallel(containerIds.stream().filter(source::isPinnedLast).toList(), mayOmit);
         } finally {
             pinning.complete(null);
         }
-        return containerIds.stream().map(id -> requireNonNull(versions.get(id))).toList();
+        throwIfNoneIsPinned();
+        return Map.copyOf(versions);
     }
 
-    private void pinInParallel(List<Integer> containerIds) {
+    /** Returns, by container, why {@link #pinContainers} has omitted it. */
+    SortedMap<Integer, RuntimeException> getFailures() {
+        return failures;
+    }
+
+    private void throwIfNoneIsPinned() {
+        if (versions.isEmpty()) {
+            throw requireNonNull(failures.get(failures.firstKey()));
+        }
+    }
+
+    private void pinInParallel(List<Integer> containerIds, IntPredicate mayOmit) {
         Parallel.forEach(scheduler, "create-pin", MAX_CONCURRENT_REQUESTS, containerIds, containerId -> {
             if (closed.isDone()) {
                 throw new BackupFailedException("the backup was cancelled");
             }
             // A request that fails may still have created the pin.
             pinnedContainerIds.add(containerId);
-            versions.put(containerId, requestPin(containerId));
+            try {
+                versions.put(containerId, requestPin(containerId));
+            } catch (RuntimeException failure) {
+                if (failure instanceof CancellationException || !mayOmit.test(containerId)) {
+                    throw failure;
+                }
+                failures.put(containerId, failure);
+                // Each renewal and the release would time out too. A pin that the request has created expires.
+                pinnedContainerIds.remove(containerId);
+                // In an outage of the whole cluster, the remaining requests would only add their timeouts.
+                if (failures.size() >= MAX_CONCURRENT_REQUESTS) {
+                    throwIfNoneIsPinned();
+                }
+            }
             // A request for another container may outlast the process, so this pin does not wait for close().
             if (closed.isDone()) {
                 releasePin(containerId);

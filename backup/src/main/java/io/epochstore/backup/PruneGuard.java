@@ -37,6 +37,7 @@ public final class PruneGuard {
         UNKNOWN_HOLDS(
                 "it has bytes that later backups lack, and the cluster's legal holds cannot be read; pass --store, or --offline to use those of the latest backup"),
         DISCONTINUITY("later backups follow a restore or a repair, and may lack its segments, bytes or attributes"),
+        REPEATED_CONTAINERS("it is the last one in which every container is current"),
         UNREADABLE("it cannot be compared with later backups; run 'epochstore backup verify'"),
         READER("a restore or verification reads it, or was interrupted");
 
@@ -89,9 +90,11 @@ public final class PruneGuard {
             if (selected.contains(backup)) {
                 Optional<Reason> reason = leasedIds.contains(backup.backupId())
                         ? Optional.of(Reason.READER)
-                        : comparisons.computeIfAbsent(
-                                List.of(backup, successor),
-                                pair -> findReason(backup, pair.getLast(), backups.getLast()));
+                        : isRepeatedByLatest(backup, backups)
+                                ? Optional.of(Reason.REPEATED_CONTAINERS)
+                                : comparisons.computeIfAbsent(
+                                        List.of(backup, successor),
+                                        pair -> findReason(backup, pair.getLast(), backups.getLast()));
                 if (reason.isEmpty()) {
                     droppable.add(backup);
                     continue;
@@ -101,6 +104,14 @@ public final class PruneGuard {
             successor = backup;
         }
         return droppable.reversed();
+    }
+
+    /** The backups since have containers of very different instants, which an application may be unable to use together. */
+    private static boolean isRepeatedByLatest(Backup backup, List<Backup> backups) {
+        return backup.baseNumber() == backups.getLast().baseNumber()
+                && backups.stream()
+                        .noneMatch(earlier ->
+                                earlier.baseNumber() == backup.baseNumber() && earlier.backupId() < backup.backupId());
     }
 
     /** Deletes the markers that killed readers have left. */

@@ -86,6 +86,7 @@ public final class BackupSimulation {
         int firstBackupDelayMillis = choices.drawElement(List.of(0, 25_000));
         site.store.addObserver(this::observeRequest);
         site.store.setFaultInjector(this::chooseFault);
+        source.refusePins(containerId -> running && containerId > 0 && choices.drawOneIn(3));
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
         for (int containerId : source.listContainerIds()) {
             IntStream.range(0, 3).forEach(_ -> tasks.add(scheduler.forkAction("client", () -> runClient(containerId))));

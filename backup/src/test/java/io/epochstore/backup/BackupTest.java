@@ -821,7 +821,7 @@ class BackupTest {
                         new Progress());
                 long startMillis = fixture.site.simulation.getTimeMillis();
                 Backup backup = creator.createBackup();
-                return assertThat(creator.getLastDuration().toMillis())
+                return assertThat(creator.getLastReport().duration().toMillis())
                         .isGreaterThan(2 * (backup.endTimeMillis() - backup.startTimeMillis()))
                         .isCloseTo(fixture.site.simulation.getTimeMillis() - startMillis, withinPercentage(5));
             });

@@ -25,7 +25,8 @@ class PinLeaseTest {
             });
             var lease = new PinLease(source, environment, Duration.ofMinutes(1), "test");
 
-            assertThatThrownBy(() -> lease.pinContainers(List.of(0, 1, 2))).hasMessage("refused");
+            assertThatThrownBy(() -> lease.pinContainers(List.of(0, 1, 2), _ -> false))
+                    .hasMessage("refused");
 
             assertThat(requestedIds).containsExactlyInAnyOrder(0, 2);
         });

@@ -30,6 +30,7 @@ import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.checkpoint.InlineSettings;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.repair.Repair;
 import io.epochstore.repair.RepairOptions;
 import io.epochstore.repair.RepairReport;
@@ -58,6 +59,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Production containers in the buckets of a {@link TestSite}. Each owner is a process of its own, and a replaced one keeps running. */
@@ -72,6 +74,7 @@ final class TestCluster {
     private ContainerConfig config;
     private final Map<Integer, List<Owner>> ownersByContainer = new TreeMap<>();
     private boolean isTakeoverAllowed;
+    private IntPredicate isPinRefused = _ -> false;
     private OptionalLong recheckBytes = OptionalLong.empty();
 
     private record Owner(Host host, Container container) {
@@ -260,6 +263,11 @@ final class TestCluster {
         killOwners();
     }
 
+    /** Makes each request to create a pin fail if its container satisfies {@code isRefused}. */
+    void refusePins(IntPredicate isRefused) {
+        isPinRefused = isRefused;
+    }
+
     void setRecheckBytes(long byteCount) {
         recheckBytes = OptionalLong.of(byteCount);
     }
@@ -294,6 +302,10 @@ final class TestCluster {
         return new SourceCluster() {
             @Override
             public byte[] createPin(int containerId, long pinId, Duration timeout, String reason) {
+                if (isPinRefused.test(containerId)) {
+                    throw new ObjectStoreException(
+                            ObjectStoreException.Kind.TRANSIENT, "container " + containerId + " has no owner");
+                }
                 return callOwner(
                         scheduler, containerId, owner -> owner.getPins().createPin(pinId, timeout, reason));
             }

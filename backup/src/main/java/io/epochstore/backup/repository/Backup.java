@@ -6,11 +6,12 @@ import io.epochstore.core.format.layout.TaggedFields;
 import java.util.List;
 
 /**
- * One complete backup, as the catalog describes it.
+ * One published backup, as the catalog describes it.
  *
  * @param backupId consecutive from 1
  * @param attemptNumber the number of the catalog that registered its attempt, which also names its manifests
- * @param baseNumber the number of the catalog that its attempt read before it pinned
+ * @param baseNumber the number of the catalog that its attempt read before it pinned. A backup that repeats a manifest of its
+ *     predecessor has the base and the start time of that one
  * @param startTimeMillis it holds every operation that was acknowledged before this time
  * @param addedChunkBuckets the ascending indexes of the source's added chunk buckets that were in use, or of which it has a chunk
  * @param addedChunkCount the chunks that the previous backup lacks, whose size is {@code addedBytes}

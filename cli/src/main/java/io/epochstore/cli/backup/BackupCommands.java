@@ -35,6 +35,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,7 +67,7 @@ public final class BackupCommands {
             long addedBytes,
             long damagedChunkCount,
             int addedChunkBucketCount) {
-        /** The duration is that since the backup's last pins. */
+        /** The duration counts from the backup's start time, which is that of its last pins. */
         static Summary of(Backup backup) {
             return of(backup, Duration.ofMillis(backup.endTimeMillis() - backup.startTimeMillis()));
         }
@@ -159,12 +160,13 @@ public final class BackupCommands {
             releasePinsOnExit(creator);
             if (follow == null) {
                 Backup backup = creator.createBackup();
-                printCreation(Summary.of(backup, creator.getLastDuration()), printer);
+                printCreation(Summary.of(backup, creator.getLastReport().duration()), printer);
+                throwIfRepeated(backup, creator.getLastReport().failuresByContainerId());
                 throwIfDamaged(backup);
             } else {
                 var follower = new Follower(repository, creator, () -> safety.verifyLifecycleRules(bucket));
                 follow.followCluster(follower, backup -> {
-                    printCreation(Summary.of(backup, creator.getLastDuration()), printer);
+                    printCreation(Summary.of(backup, creator.getLastReport().duration()), printer);
                     // After a failed report, the status shows a higher lag or none.
                     var _ = client.getAdmin().reportReplicaLag(follower.getLag());
                 });
@@ -355,6 +357,17 @@ public final class BackupCommands {
                 .map(entry -> "\nBackup %s stays without --force: %s"
                         .formatted(entry.getKey(), entry.getValue().getDescription()))
                 .collect(Collectors.joining());
+    }
+
+    private void throwIfRepeated(Backup backup, SortedMap<Integer, RuntimeException> failuresByContainerId) {
+        if (!failuresByContainerId.isEmpty()) {
+            spec.commandLine()
+                    .getErr()
+                    .println(
+                            "Backup %s has the containers %s only as in the previous backup, because they did not serve"
+                                    .formatted(backup.backupId(), failuresByContainerId.keySet()));
+            throw failuresByContainerId.firstEntry().getValue();
+        }
     }
 
     static void throwIfDamaged(Backup backup) {

@@ -1,0 +1,102 @@
+package io.epochstore.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Backups of a cluster in which container 1 does not serve. */
+class UnavailableContainerTest {
+    @Test
+    void backupHasTheOtherContainersAndThePreviousStartTime() {
+        TestSite.runScenario(0, site -> {
+            TestCluster cluster = TestCluster.format(site, 2, 1);
+            var served = new RecordedSegment(site, cluster, 0, "served");
+            var unavailable = new RecordedSegment(site, cluster, 1, "unavailable");
+            unavailable.appendBytes(100);
+            Backup complete = cluster.createBackup();
+            cluster.refusePins(containerId -> containerId == 1);
+            cluster.createBackup();
+            served.appendBytes(100);
+
+            Backup backup = site.runCommand("backup", host -> {
+                var creator = new BackupCreator(
+                        host.openRepository(),
+                        cluster.connect(host),
+                        TestSite.SMALL_PARTS,
+                        PinSettings.ofTimeout(Duration.ofMinutes(1)),
+                        new Progress());
+                Backup created = creator.createBackup();
+                assertThat(creator.getLastReport().failuresByContainerId()).containsOnlyKeys(1);
+                return created;
+            });
+
+            assertThat(backup.startTimeMillis()).isEqualTo(complete.startTimeMillis());
+            assertThat(site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.REPEATED_CONTAINERS));
+            var promoted =
+                    new TestCluster(site, site.runCommand("promote", host -> host.promoteBackup(backup, List.of())));
+            served.verifyAllBytes(promoted, "served");
+            unavailable.verifyAllBytes(promoted, "unavailable");
+        });
+    }
+
+    /** The next backup finds those uploads, and does not copy them again, so a late DELETE would damage it. */
+    @Test
+    void sweepKeepsTheUploadsOfAnInterruptedBackupUntilTheContainerServes() {
+        TestSite.runScenario(0, site -> {
+            TestCluster cluster = TestCluster.format(site, 2, 1);
+            cluster.createBackup();
+            new RecordedSegment(site, cluster, 1, "truck").appendBytes(50_000);
+            site.store.setFaultInjector(request ->
+                    request.operation() == Operation.CREATE && request.key().contains("/manifests/")
+                            ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                            : new StoreFault.None());
+            assertThatThrownBy(cluster::createBackup).isInstanceOf(ObjectStoreException.class);
+            site.store.setFaultInjector(
+                    request -> request.clientName().startsWith("prune") && request.operation() == Operation.DELETE
+                            ? new StoreFault.Duplicate(Duration.ofMinutes(1))
+                            : new StoreFault.None());
+            cluster.refusePins(containerId -> containerId == 1);
+            cluster.createBackup();
+            site.pruneUnprotectedBackups();
+
+            cluster.refusePins(_ -> false);
+            cluster.createBackup();
+            site.sleep(Duration.ofMinutes(2));
+
+            assertThat(site.verifyBackups()).isEmpty();
+            assertThat(site.pruneUnprotectedBackups()).isEmpty();
+            assertThat(site.findLeakedObjects()).isEmpty();
+        });
+    }
+
+    @Test
+    void backupFailsWithoutAPreviousOneOrAnyPinOrKafkasCatalog() {
+        TestSite.runScenario(0, site -> {
+            TestCluster cluster = TestCluster.format(site, 2, 1);
+            cluster.refusePins(containerId -> containerId == 1);
+            assertThatThrownBy(cluster::createBackup).hasMessageContaining("has no owner");
+            cluster.refusePins(_ -> false);
+            cluster.createBackup();
+            cluster.refusePins(_ -> true);
+            assertThatThrownBy(cluster::createBackup).hasMessageContaining("has no owner");
+
+            cluster.refusePins(_ -> false);
+            new RecordedSegment(site, cluster, 1, KafkaSegments.CATALOG_NAME).appendBytes(1);
+            cluster.createBackup();
+            cluster.refusePins(containerId -> containerId == 1);
+            assertThatThrownBy(cluster::createBackup).hasMessageContaining("has no owner");
+
+            assertThat(site.snapshotRepository().readCatalog().backups()).hasSize(2);
+        });
+    }
+}
