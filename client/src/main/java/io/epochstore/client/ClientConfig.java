@@ -23,6 +23,7 @@ public final class ClientConfig {
 
     Duration connectTimeout = Duration.ofSeconds(10);
     Duration requestTimeout = Duration.ofMinutes(2);
+    boolean isRequestTimeoutSet;
     Duration maintenanceTimeout = Duration.ofHours(1);
     Duration linger = Duration.ofMillis(5);
     long appendBufferBytes =
@@ -58,10 +59,14 @@ public final class ClientConfig {
         return this;
     }
 
-    /** Sets how long a request, an append or one step of a read may take, with retries. The default is 2 minutes. */
+    /**
+     * Sets how long a request, an append, a whole {@link EpochstoreClient#read} or one step of an input stream may take, with retries.
+     * The default is 2 minutes, which a {@code read} exceeds for as long as it receives data.
+     */
     @CanIgnoreReturnValue
     public ClientConfig setRequestTimeout(Duration requestTimeout) {
         this.requestTimeout = requirePositive("requestTimeout", requestTimeout);
+        this.isRequestTimeoutSet = true;
         return this;
     }
 

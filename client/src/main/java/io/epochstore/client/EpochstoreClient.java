@@ -105,6 +105,7 @@ public final class EpochstoreClient implements AutoCloseable {
     private final CallbackQueue callbacks;
     private final RoutingTable routes;
     private final Duration requestTimeout;
+    private final boolean isRequestTimeoutSet;
     private final WriterOpener writerOpener;
     private final AppendPipeline appendPipeline;
     private final SubscriptionStreams subscriptionStreams;
@@ -118,6 +119,7 @@ public final class EpochstoreClient implements AutoCloseable {
         this.callbacks = loop.getCallbacks();
         this.routes = routes;
         this.requestTimeout = config.requestTimeout;
+        this.isRequestTimeoutSet = config.isRequestTimeoutSet;
         this.writerOpener = new WriterOpener(dispatcher, routes, config.linger, requestTimeout);
         this.appendPipeline =
                 new AppendPipeline(dispatcher, routes, config.appendBufferBytes, config.linger, requestTimeout);
@@ -419,11 +421,14 @@ public final class EpochstoreClient implements AutoCloseable {
         return startWriter(segmentId, writerId, /* idExposed= */ true, OptionalLong.of(firstSequence));
     }
 
-    /** Reads {@code maxLength} bytes from {@code offset} into memory, or fewer if the segment's length is reached, within one request timeout. */
+    /**
+     * Reads {@code maxLength} bytes from {@code offset} into memory, or fewer if the segment's length is reached. A timeout from
+     * {@link ClientConfig#setRequestTimeout} covers the whole read. The default one starts again whenever data arrives.
+     */
     public CompletableFuture<ByteString> read(long segmentId, long offset, int maxLength) {
         try {
             RangeRead read = RangeRead.open(dispatcher, routes, segmentId, offset, maxLength, requestTimeout);
-            return callbacks.toBackgroundFuture(read.readAll());
+            return callbacks.toBackgroundFuture(read.readAll(/* isTimeoutTotal= */ isRequestTimeoutSet));
         } catch (RequestRefusedException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -442,7 +447,7 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /**
      * Delivers the bytes of a segment from {@code offset} on, as they become durable. The subscription retries through
-     * an outage of any length, and fails if another cluster has replaced this one. The listener
+     * an outage or {@linkplain SubscriptionListener#onRefused overload} of any length, and fails if another cluster has replaced this one. The listener
      * runs on the callback thread, so it should return quickly.
      *
      * @throws RequestRefusedException if {@code segmentId} names no container
@@ -533,7 +538,7 @@ public final class EpochstoreClient implements AutoCloseable {
                 routes.getRouteOfSegment(segmentId),
                 segmentId,
                 offset,
-                (dataOffset, data) -> listener.onData(dataOffset, data),
+                SegmentSubscription.adaptListener(listener),
                 executor);
         loop.executeInBackground(() -> subscriptionStreams.startSubscription(subscription));
         return new SegmentSubscription(subscription);

@@ -26,7 +26,7 @@ public final class RequestRefusedException extends EpochstoreException {
         this.newSegmentId = error.getNewSegmentId();
     }
 
-    /** Returns why the request was refused. Only that of a {@link DeliveryError} can be a retryable reason, because the client retries those. */
+    /** Returns why the request was refused. It is retryable only in a report to a subscription's listener, because the client retries those. */
     public ErrorReason getReason() {
         return reason;
     }

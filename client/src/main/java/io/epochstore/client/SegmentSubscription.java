@@ -1,6 +1,8 @@
 package io.epochstore.client;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.client.read.TailSubscription;
+import io.epochstore.protocol.v1.ErrorDetail;
 import java.util.concurrent.CompletableFuture;
 
 /** The application's view of a {@link TailSubscription}. */
@@ -9,6 +11,20 @@ final class SegmentSubscription implements Subscription {
 
     SegmentSubscription(TailSubscription subscription) {
         this.subscription = subscription;
+    }
+
+    static TailSubscription.Listener adaptListener(SubscriptionListener listener) {
+        return new TailSubscription.Listener() {
+            @Override
+            public void onData(long offset, ByteString data) {
+                listener.onData(offset, data);
+            }
+
+            @Override
+            public void onRefused(ErrorDetail error) {
+                listener.onRefused(new RequestRefusedException(error));
+            }
+        };
     }
 
     @Override

@@ -159,6 +159,52 @@ class SegmentReadTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void receivedBytesRestartTheDefaultTimeout() throws Exception {
+        ClientConfig config = createConfig();
+        config.requestTimeout = Duration.ofSeconds(3);
+        reconnectClient(config);
+        var partial = client.read(SEGMENT_ID, 0, 100);
+        var call = nodeA.reads.take();
+        var partialEndedFirst = client.read(CONTAINER_1_SEGMENT_ID, 0, 100).handle((data, failure) -> partial.isDone());
+        nodeB.reads.take();
+
+        call.respond(createReadResponse(0, 4, "ab"));
+
+        assertThat(partialEndedFirst.join()).isFalse();
+        assertThatThrownBy(partial::join).hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void listenerIsToldOnceOfConsecutiveRefusalsAndGetsDataAfterThem() throws Exception {
+        List<String> events = new CopyOnWriteArrayList<>();
+        Subscription subscription = client.subscribe(SEGMENT_ID, 0, new SubscriptionListener() {
+            @Override
+            public void onData(long offset, ByteString data) {
+                events.add(data.toStringUtf8());
+            }
+
+            @Override
+            public void onRefused(RequestRefusedException cause) {
+                events.add(cause.getReason().name());
+                if (events.contains("abc")) {
+                    throw cause;
+                }
+            }
+        });
+        var refusal = SubscriptionEvent.newBuilder()
+                .setError(ErrorDetail.newBuilder().setReason(ErrorReason.OVERLOADED));
+
+        sendEvent(nodeA.subscribes.take(), refusal, "");
+        sendEvent(nodeA.subscribes.take(), refusal, "");
+        var admitted = nodeA.subscribes.take();
+        sendEvent(admitted, SubscriptionEvent.newBuilder(), "abc");
+        sendEvent(admitted, refusal, "");
+
+        assertRefused(subscription.getCompletion(), ErrorReason.OVERLOADED);
+        assertThat(events).containsExactly("OVERLOADED", "abc", "OVERLOADED");
+    }
+
+    @Test
     void rangeReadRejectsGap() throws Exception {
         var result = client.read(SEGMENT_ID, 0, 100);
         nodeA.reads.take().complete(createReadResponse(1, 4, "bcd"));

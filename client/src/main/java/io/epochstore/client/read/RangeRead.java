@@ -95,11 +95,14 @@ public final class RangeRead extends RoutedOperation implements NodeCall.Handler
         return dispatcher.awaitResult(readNext());
     }
 
-    /** Returns all bytes within one timeout. Callable from any thread, instead of {@link #readNext}. */
-    public CompletableFuture<ByteString> readAll() {
+    /**
+     * Returns all bytes. With {@code isTimeoutTotal}, one timeout covers them all, instead of each response. Callable from any thread,
+     * instead of {@link #readNext}.
+     */
+    public CompletableFuture<ByteString> readAll(boolean isTimeoutTotal) {
         loop.executeInBackground(() -> {
-            hasDeadline = true;
-            if (!isFinished()) {
+            hasDeadline = isTimeoutTotal;
+            if (hasDeadline && !isFinished()) {
                 startTimeout("read of segment %s at offset %s".formatted(segmentId, nextOffset), timeout);
             }
         });

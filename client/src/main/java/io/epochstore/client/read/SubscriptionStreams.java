@@ -20,27 +20,35 @@ import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.protocol.v1.SubscriptionLimit;
 import io.epochstore.protocol.v1.SubscriptionStart;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Multiplexes all subscriptions over one stream per node, and opens another when that is full. Confined to the event loop. */
 public final class SubscriptionStreams {
+    private static final Logger LOG = LoggerFactory.getLogger(SubscriptionStreams.class);
+    private static final Duration REFUSAL_LOG_INTERVAL = Duration.ofMinutes(1);
+
     private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final int windowBytes;
     private final PrefixConnections prefixConnections;
     private final Map<String, NodeStream> streams = new HashMap<>();
     private final Set<RoutedOperation> activeSubscriptions = new LinkedHashSet<>();
+    private long nextRefusalLogNanos;
 
     public SubscriptionStreams(CallDispatcher dispatcher, RoutingTable routes, int windowBytes) {
         this.routes = routes;
         this.dispatcher = dispatcher;
         this.windowBytes = windowBytes;
         prefixConnections = new PrefixConnections(dispatcher.getLoop());
+        nextRefusalLogNanos = dispatcher.getLoop().nanoTime();
     }
 
     public CallDispatcher getDispatcher() {
@@ -62,6 +70,15 @@ public final class SubscriptionStreams {
 
     public void failSubscriptions(RuntimeException cause) {
         List.copyOf(activeSubscriptions).forEach(subscription -> subscription.fail(cause));
+    }
+
+    /** A listener need not handle refusals, so the log has some of them too. */
+    void logRefusal(long segmentId, ErrorDetail error) {
+        long nowNanos = dispatcher.getLoop().nanoTime();
+        if (nowNanos - nextRefusalLogNanos >= 0) {
+            nextRefusalLogNanos = nowNanos + REFUSAL_LOG_INTERVAL.toNanos();
+            LOG.warn("The subscription to segment {} was refused, and is retried: {}", segmentId, error.getMessage());
+        }
     }
 
     PrefixConnections getPrefixConnections() {

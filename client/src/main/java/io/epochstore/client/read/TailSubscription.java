@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.epochstore.client.loop.CallbackFuture;
 import io.epochstore.client.route.Destination;
 import io.epochstore.client.route.RoutedOperation;
+import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.protocol.v1.SubscriptionStart;
@@ -24,6 +25,7 @@ public final class TailSubscription extends RoutedOperation {
     private long receivedOffset;
     private long subscriptionId;
     private SubscriptionStreams.@Nullable NodeStream stream;
+    private boolean isRefusalReported;
     private volatile boolean closed;
 
     /** The application's copy of {@link #completion}, replaced if the application completes it. Guarded by this. */
@@ -102,7 +104,10 @@ public final class TailSubscription extends RoutedOperation {
 
     void onEvent(SubscriptionEvent event, ByteString data) {
         if (event.hasError()) {
-            handleAttemptError(event.getError());
+            reportRefusal(event.getError());
+            if (!isFinished()) {
+                handleAttemptError(event.getError());
+            }
             return;
         }
         if (!data.isEmpty()) {
@@ -114,12 +119,23 @@ public final class TailSubscription extends RoutedOperation {
                 return;
             }
             recordProgress();
+            isRefusalReported = false;
             receivedOffset += data.size();
             dispatchTask(() -> deliverData(event.getOffset(), data));
         }
         if (event.getEndOfSegment()) {
             complete();
         }
+    }
+
+    /** Reports the first of consecutive refusals for an overload, and ignores other errors. */
+    private void reportRefusal(ErrorDetail error) {
+        boolean isRefusal = error.getReason() == ErrorReason.OVERLOADED;
+        if (isRefusal && !isRefusalReported) {
+            streams.logRefusal(segmentId, error);
+            dispatchTask(() -> tryCallListener(() -> listener.onRefused(error)));
+        }
+        isRefusalReported = isRefusal;
     }
 
     private void complete() {
@@ -139,16 +155,24 @@ public final class TailSubscription extends RoutedOperation {
         }
     }
 
-    private void deliverData(long offset, ByteString data) {
+    /** Returns false if the subscription is closed, or if {@code call} throws and so ends it. */
+    private boolean tryCallListener(Runnable call) {
         if (closed) {
-            return;
+            return false;
         }
         try {
-            listener.onData(offset, data);
+            call.run();
+            return true;
         } catch (Throwable failure) {
             // Other JVM languages throw checked exceptions without declaring them.
             completion.completeExceptionally(failure);
             close();
+            return false;
+        }
+    }
+
+    private void deliverData(long offset, ByteString data) {
+        if (!tryCallListener(() -> listener.onData(offset, data))) {
             return;
         }
         deliveredOffset = offset + data.size();
@@ -169,8 +193,10 @@ public final class TailSubscription extends RoutedOperation {
     }
 
     /** Receives the segment's bytes in order. */
-    @FunctionalInterface
     public interface Listener {
         void onData(long offset, ByteString data);
+
+        /** Reports that the owner has no memory for the subscription, which is retried. */
+        void onRefused(ErrorDetail error);
     }
 }
