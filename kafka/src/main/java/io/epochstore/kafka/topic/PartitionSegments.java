@@ -29,7 +29,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
  */
 final class PartitionSegments {
     /** The calls that all changes together run in addition to one each. */
-    private static final int MAX_ADDITIONAL_CALLS = 256;
+    private static final int MAX_ADDITIONAL_CALLS = 1024;
 
     /** What the caller has done to the entry. */
     enum Change {
@@ -210,10 +210,11 @@ final class PartitionSegments {
     /** Stops and returns false once {@code action} does. It may run one call at a time for each element of its page. */
     @CanIgnoreReturnValue
     private boolean forEachPage(List<Integer> indexes, Predicate<List<Integer>> action) {
-        // Each page takes the permits that are free then, so a change that began with none does not stay serial.
+        // Each page takes half of the permits that are free then, so concurrent changes converge to equal shares.
         for (int startIndex = 0; startIndex < indexes.size(); ) {
             int permitCount = 0;
-            while (startIndex + permitCount + 1 < indexes.size() && additionalCalls.tryAcquire()) {
+            int maxPermitCount = Math.min(indexes.size() - startIndex - 1, additionalCalls.availablePermits() / 2);
+            while (permitCount < maxPermitCount && additionalCalls.tryAcquire()) {
                 permitCount++;
             }
             List<Integer> page = indexes.subList(startIndex, startIndex + permitCount + 1);

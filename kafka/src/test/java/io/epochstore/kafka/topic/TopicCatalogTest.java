@@ -342,6 +342,29 @@ class TopicCatalogTest {
     }
 
     @Test
+    void largeCreationsDoNotMakeASmallerOneSerial() {
+        runScenario((cluster, _) -> {
+            Node node = cluster.addNode(new Transport() {
+                @Override
+                public <T> T sendRequest(String method, Supplier<T> call) {
+                    cluster.scheduler.sleep(Duration.ofMillis(100));
+                    return call.get();
+                }
+            });
+            var large = cluster.scheduler.fork(
+                    "creation", () -> node.catalog.createTopic("large", 4096, TopicConfig.DEFAULT, NO_DEADLINE));
+            while (cluster.listPartitions().isEmpty()) {
+                cluster.scheduler.sleep(Duration.ofMillis(100));
+            }
+
+            var _ = node.catalog.createTopic(NAME, 100, TopicConfig.DEFAULT, NO_DEADLINE);
+
+            assertThat(large).isNotDone();
+            cluster.await(large);
+        });
+    }
+
+    @Test
     void holdOnALongTopicNameSelectsItsPartitions() {
         runScenario((cluster, node) -> {
             String name = "t".repeat(240);
