@@ -9,5 +9,7 @@
   A batch now also checks this before its first read, and while it rereads an input.
 - **Rejected.** A timeout for a batch: a busy node delays the requests of compaction, so none might ever finish. Failing only the batch: the next one would take the memory again.
 - **Cost.** One GET for each bucket every 5 s while a batch is slow. The memory is released only after about 10 s.
-- **Not covered.** Reads of damaged extents in log buckets are not probed, and a batch whose uploads fail in a reachable bucket still keeps its charge. Neither was reproduced.
+- **Log buckets.** The reads of damaged extents in them were at first not probed, and such a batch had not ended after 600 simulated seconds. All log buckets are now probed, and an input fails
+  unless its own bucket or two others answer (`LogCopyDamageTest.compactionOfADamagedExtentEndsWhileTheContainersGetsFailInTheLogBuckets`).
+- **Not covered.** A batch whose uploads fail in a reachable bucket still keeps its charge. That was not reproduced.
 - **Test.** `PersistentStoreFaultTest.failingGetsOfOneContainerStopNoCompactionOfAnother`.

@@ -28,12 +28,12 @@ final class InputReachability {
 
     /** Like {@link CompactionJob#isReachable}, but also false while the probe of one of its buckets fails. Blocks. */
     boolean isReachable(CompactionJob job) {
-        return streamChunkBuckets(job).noneMatch(failingBuckets::contains) && job.isReachable(store);
+        return streamInputBuckets(job).noneMatch(this::isFailing) && job.isReachable(store);
     }
 
-    /** Probes the container's prefix in each chunk bucket of {@code job}, until it answers. Does not block. */
+    /** Probes the container's prefix in each bucket that has an input of {@code job}, until it answers. Does not block. */
     void startProbes(CompactionJob job) {
-        streamChunkBuckets(job).filter(probedBuckets::add).forEach(bucket -> {
+        streamInputBuckets(job).flatMap(this::streamCopyBuckets).filter(probedBuckets::add).forEach(bucket -> {
             var _ = scheduler.forkAction("compaction-probe", () -> probeBucket(bucket));
         });
     }
@@ -56,11 +56,23 @@ final class InputReachability {
         }
     }
 
-    /** Omits log buckets, since their objects have other copies. */
-    private IntStream streamChunkBuckets(CompactionJob job) {
+    /** An input in a log bucket can also be read from a majority of its three copies. */
+    private boolean isFailing(int bucket) {
+        return failingBuckets.contains(bucket)
+                && streamCopyBuckets(bucket).filter(copy -> !failingBuckets.contains(copy)).count() < 2;
+    }
+
+    private IntStream streamInputBuckets(CompactionJob job) {
+        return job.inputs().stream().mapToInt(input -> store.buckets().locate(input.chunk().format()));
+    }
+
+    /** Returns the buckets that may have a copy of an object in {@code bucket}, including that one. */
+    private IntStream streamCopyBuckets(int bucket) {
         BucketRecord buckets = store.buckets().getRecord();
-        return job.inputs().stream()
-                .mapToInt(input -> store.buckets().locate(input.chunk().format()))
-                .filter(bucket -> buckets.getRole(bucket) == BucketRecord.Role.CHUNK);
+        return buckets.getRole(bucket) == BucketRecord.Role.CHUNK
+                ? IntStream.of(bucket)
+                : buckets.listInUse().stream()
+                        .mapToInt(Integer::intValue)
+                        .filter(index -> buckets.getRole(index) == BucketRecord.Role.LOG);
     }
 }

@@ -190,6 +190,32 @@ class LogCopyDamageTest {
         });
     }
 
+    /** A batch holds its part of the node's compaction memory until it ends. */
+    @Test
+    void compactionOfADamagedExtentEndsWhileTheContainersGetsFailInTheLogBuckets() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            appendAndStop(cluster, owner, writer);
+            Container next = checkpointDamagedExtent(cluster, () -> {});
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.READ
+                            && request.key().matches("c3/.*\\.b[123]"),
+                    TRANSIENT_FAILURE);
+
+            var compaction = next.compactNow();
+            cluster.sleepMillis(600_000);
+
+            assertThat(compaction).isDone();
+            cluster.clearFaults();
+            cluster.sleepMillis(60_000);
+            cluster.await(next.compactNow());
+            cluster.getObjects().keySet().removeIf(key -> key.startsWith("c3/E1/log/O2."));
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+        });
+    }
+
     @Test
     void fsckReadsADamagedExtentWithoutTheBucketThatItNames() {
         runScenario(cluster -> {
