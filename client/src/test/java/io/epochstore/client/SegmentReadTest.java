@@ -191,8 +191,8 @@ class SegmentReadTest extends ScriptedClusterFixture {
                 }
             }
         });
-        var refusal = SubscriptionEvent.newBuilder()
-                .setError(ErrorDetail.newBuilder().setReason(ErrorReason.OVERLOADED));
+        var refusal =
+                SubscriptionEvent.newBuilder().setError(ErrorDetail.newBuilder().setReason(ErrorReason.OVERLOADED));
 
         sendEvent(nodeA.subscribes.take(), refusal, "");
         sendEvent(nodeA.subscribes.take(), refusal, "");

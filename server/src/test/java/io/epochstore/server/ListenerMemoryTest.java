@@ -39,6 +39,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -77,13 +78,13 @@ class ListenerMemoryTest {
 
     @Test
     void appendEvictsClientsThatStoppedWithinTheirRequests() throws Exception {
-        for (int index = 0; index < 39; index++) {
+        for (int index = 0; index < 36; index++) {
             RawConnection connection = openConnection();
             connection.startCall(SegmentServiceGrpc.getAppendMethod());
             connection.sendPartialRequest(4200 << 10, 100 << 10);
         }
-        // A request of 4 MiB must leave another 2 free.
-        waitUntil("the budget has less than 6 MiB left", () -> listener.getChargedBytes("requests") > 162 << 20);
+        // A request of 4 MiB must leave another 17 free.
+        waitUntil("the budget has less than 21 MiB left", () -> listener.getChargedBytes("requests") > 149 << 20);
         Thread.sleep(600); // Exceeds the stall timeout.
 
         var call = segments.append();
@@ -93,6 +94,27 @@ class ListenerMemoryTest {
 
         assertThat(call.read()).isEqualTo(AppendResponse.getDefaultInstance());
         assertThat(listener.getEvictionCount("requests")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2 << 20, 16 << 20})
+    void slowUploadsThatFillTheBudgetDelayNoFastGrpcAppend(int uploadBytes) throws Exception {
+        // No upload stalls, and any that completes its speed test is fast.
+        listener.setStallClock(() -> 0);
+        for (int index = 0; index < REQUEST_BUDGET_BYTES / uploadBytes; index++) {
+            RawConnection connection = openConnection();
+            connection.startCall(SegmentServiceGrpc.getAppendMethod());
+            connection.sendPartialRequest(uploadBytes, 80 << 10);
+        }
+        waitUntil("uploads wait for memory", () -> listener.getRefusalCount("requests") > 0);
+
+        var call = segments.append();
+        call.write(AppendRequest.newBuilder()
+                .setPayload(ByteString.copyFrom(new byte[15 << 20]))
+                .build());
+
+        assertThat(call.read(30, TimeUnit.SECONDS)).isEqualTo(AppendResponse.getDefaultInstance());
+        assertThat(listener.getEvictionCount("requests")).isZero();
     }
 
     @Test

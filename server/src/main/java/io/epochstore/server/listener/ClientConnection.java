@@ -5,6 +5,7 @@ import io.epochstore.server.memory.ListenerBudgets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
+import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 
 /** The first handler of an accepted connection, which holds its charges. Thread-safe. */
@@ -14,7 +15,10 @@ final class ClientConnection extends ChannelHandlerAdapter {
 
     ClientConnection(Channel channel, ListenerBudgets budgets) {
         this.channel = channel;
-        this.memory = new ConnectionMemory(budgets, () -> executeTask(this::closeSocket));
+        this.memory = new ConnectionMemory(
+                budgets,
+                channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null,
+                () -> executeTask(this::closeSocket));
         channel.closeFuture().addListener(_ -> memory.close());
     }
 

@@ -44,6 +44,8 @@ final class ListenerProtocols {
     private final SegmentGateway gateway;
     private final List<FrameMethod> frameMethods;
     private final EventLoopPool eventLoops;
+    private final HandshakeScheduler handshakes = new HandshakeScheduler(
+            ForkJoinPool.commonPool(), Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
     private final LogRateLimiter logLimiter = new LogRateLimiter(System::nanoTime);
     private volatile @Nullable ExtensionProtocol extension;
 
@@ -68,7 +70,7 @@ final class ListenerProtocols {
         channel.config().setRecvByteBufAllocator(new SocketReadAllocator());
         ChannelHandler grpcInitializer = channel.pipeline().removeLast();
         tlsContext.ifPresent(context -> {
-            SslHandler tls = context.newHandler(channel.alloc(), ForkJoinPool.commonPool());
+            SslHandler tls = context.newHandler(channel.alloc(), handshakes.createExecutor(channel));
             tls.setWrapDataSize(TLS_WRAP_BYTES);
             channel.pipeline().addLast(tls);
         });

@@ -23,6 +23,11 @@ final class RequestMeter {
     /** As on the frame transport, a client must send this fraction of a message before it holds memory for all of it. */
     private static final int RESERVATION_DIVISOR = 256;
 
+    /** A message is fast if this much of it arrives within {@link #SPEED_TEST_DURATION}. The initial window permits that. */
+    private static final int SPEED_TEST_BYTES = 120 << 10;
+
+    private static final Duration SPEED_TEST_DURATION = Duration.ofMillis(100);
+
     /** The overhead of full frames is less than this fraction of a message. */
     private static final int OVERHEAD_DIVISOR = 64;
 
@@ -52,6 +57,8 @@ final class RequestMeter {
     private int receivedPrefixBytes;
     private int declaredSize;
     private int missingBodyBytes;
+    private long messageStartNanos;
+    private boolean isMessageFast;
 
     /** What is reserved for the incomplete message, or 0. */
     private long reservedBytes;
@@ -77,6 +84,8 @@ final class RequestMeter {
                 reservedBytes = missingBodyBytes == 0 ? 0 : reservedBytes;
             }
         }
+        isMessageFast |= getUntestedBytes() == 0
+                && account.getStallClockNanos() - messageStartNanos <= SPEED_TEST_DURATION.toNanos();
     }
 
     boolean hasIncompleteMessage() {
@@ -93,7 +102,8 @@ final class RequestMeter {
 
     void tryReserveMessage() {
         long totalBytes = getRetainedBytes() + missingBodyBytes + missingBodyBytes / OVERHEAD_DIVISOR;
-        if (account.tryReserveForSlowTransfer(Math.max(0, totalBytes - account.getChargedBytes()))) {
+        long missingBytes = Math.max(0, totalBytes - account.getChargedBytes());
+        if (account.tryReserveForSlowTransfer(missingBytes) || (isMessageFast && account.tryReserve(missingBytes))) {
             reservedBytes = totalBytes;
         }
     }
@@ -101,7 +111,7 @@ final class RequestMeter {
     /** Returns how far the client may send ahead of what gRPC has consumed. */
     int computeWindowBytes() {
         if (needsReservation()) {
-            return 0;
+            return getUntestedBytes();
         }
         return reservedBytes > 0
                 ? missingBodyBytes + INITIAL_WINDOW_BYTES
@@ -147,6 +157,11 @@ final class RequestMeter {
         account.close();
     }
 
+    /** Returns how many bytes the current message lacks for its speed test. */
+    private int getUntestedBytes() {
+        return Math.max(0, SPEED_TEST_BYTES - (declaredSize - missingBodyBytes));
+    }
+
     private long getRetainedBytes() {
         return Math.max(
                 Math.max(reservedBytes, bufferedBytes + overheadBytes - PREPAID_BYTES),
@@ -162,6 +177,8 @@ final class RequestMeter {
             }
             missingBodyBytes = declaredSize;
             receivedPrefixBytes = 0;
+            messageStartNanos = account.getStallClockNanos();
+            isMessageFast = false;
         }
     }
 }

@@ -72,11 +72,11 @@ public final class CallMemory {
      * false if it is refused. Otherwise, the work ends with {@link #releaseWork}.
      */
     public boolean tryChargeWork(long bytes) {
-        return connection.getBudgets().calls().tryChargeUnevictable(tenant, bytes);
+        return connection.tryChargeWork(tenant, bytes);
     }
 
     public void releaseWork(long bytes) {
-        connection.getBudgets().calls().releaseUnevictable(tenant, bytes);
+        connection.releaseWork(tenant, bytes);
     }
 
     /** Returns an account for heap that the client holds for as long as it chooses, beside {@link #tryChargeState}. */

@@ -2,9 +2,11 @@ package io.epochstore.server.memory;
 
 import io.epochstore.core.api.MemoryBudget.Urgency;
 import io.epochstore.server.memory.EvictingBudget.Account;
+import java.net.InetAddress;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The charges of one client connection, on any transport. Thread-safe. */
 public final class ConnectionMemory {
@@ -20,14 +22,20 @@ public final class ConnectionMemory {
     private final ListenerBudgets budgets;
     private final Account anonymousAccount;
     private final Account callAccount;
+    private final AtomicLong workBytes = new AtomicLong();
 
     /** Guarded by this. */
     private boolean authorized;
 
     /** {@code evictor} must start to close the connection, and must not lock. */
     public ConnectionMemory(ListenerBudgets budgets, Runnable evictor) {
+        this(budgets, /* source= */ null, evictor);
+    }
+
+    /** A full anonymous budget evicts the connections of the {@code source} that has the most. */
+    public ConnectionMemory(ListenerBudgets budgets, @Nullable InetAddress source, Runnable evictor) {
         this.budgets = budgets;
-        this.anonymousAccount = budgets.anonymous().openAccount(name, Urgency.CONTROL, evictor);
+        this.anonymousAccount = budgets.anonymous().openAccount(name, source, Urgency.CONTROL, evictor);
         this.callAccount = budgets.calls().openAccount(name, Urgency.CONTROL, evictor);
     }
 
@@ -71,6 +79,17 @@ public final class ConnectionMemory {
 
     Account getCallAccount() {
         return callAccount;
+    }
+
+    boolean tryChargeWork(String tenant, long bytes) {
+        boolean charged = budgets.calls().tryChargeUnevictable(tenant, bytes, workBytes.get() + bytes);
+        workBytes.addAndGet(charged ? bytes : 0);
+        return charged;
+    }
+
+    void releaseWork(String tenant, long bytes) {
+        workBytes.addAndGet(-bytes);
+        budgets.calls().releaseUnevictable(tenant, bytes);
     }
 
     synchronized void markAuthorized() {

@@ -2,12 +2,16 @@ package io.epochstore.server.memory;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryBudget.Urgency;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.server.metrics.LogRateLimiter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.net.InetAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -53,6 +57,9 @@ public final class EvictingBudget {
     /** The accounts with a charge, least recent progress first. Guarded by this, like the fields of all accounts. */
     private final SequencedSet<Account> chargedAccounts = new LinkedHashSet<>();
 
+    /** The charges of the accounts that have a source address, without zeros. Guarded by this. */
+    private final Map<InetAddress, Long> chargedBytesBySource = new HashMap<>();
+
     /** The bytes of evicted accounts that their owners have not released yet. Guarded by this. */
     private long totalEvictedBytes;
 
@@ -82,16 +89,27 @@ public final class EvictingBudget {
 
     /** {@code evictor} must start to free the account's memory. It runs in another account's charge, so it must not lock. */
     public Account openAccount(String tenant, Urgency urgency, Runnable evictor) {
-        return new Account(tenant, urgency, evictor);
+        return openAccount(tenant, /* source= */ null, urgency, evictor);
+    }
+
+    /** Of stalled accounts of similar sizes, those whose {@code source} holds the most are evicted first. */
+    Account openAccount(String tenant, @Nullable InetAddress source, Urgency urgency, Runnable evictor) {
+        return new Account(tenant, source, urgency, evictor);
     }
 
     /**
      * Charges memory that no eviction can free. It evicts nothing either, and leaves room for large accounts. Up to the size of the
      * reserve, only the tenant's share limits it, since idle accounts can keep the budget full indefinitely.
+     *
+     * <p>Beyond 4/5 of the capacity, a holder must leave a multiple of its size free, so no number of holders excludes a much smaller one.
+     *
+     * @param holderBytes the unevictable bytes of the caller's connection, including {@code bytes}
      */
-    synchronized boolean tryChargeUnevictable(String tenant, long bytes) {
+    synchronized boolean tryChargeUnevictable(String tenant, long bytes, long holderBytes) {
         long capacityBytes = memory.getCapacityBytes();
-        boolean charged = unevictableBytes.get() + bytes <= capacityBytes / RESERVE_DIVISOR
+        boolean isSmallHolder = memory.getUsedBytes() + bytes + SMALL_ACCOUNT_DIVISOR * holderBytes
+                <= capacityBytes - capacityBytes / RESERVE_DIVISOR / 2;
+        boolean charged = isSmallHolder || unevictableBytes.get() + bytes <= capacityBytes / RESERVE_DIVISOR
                 ? memory.tryAcquire(tenant, bytes, Urgency.BULK)
                 : memory.getUsedBytes() + bytes <= capacityBytes * 4 / 5
                         && memory.tryAcquire(tenant, bytes, Urgency.SPECULATIVE);
@@ -152,7 +170,7 @@ public final class EvictingBudget {
         return waitingBytes + bytes <= memory.getEffectiveCapacityBytes() / 2;
     }
 
-    /** Sizes are compared by their power of two, so that of similar accounts the one that stalled first is selected. */
+    /** Sizes are compared by their power of two, so that of similar accounts of one source the one that stalled first is selected. */
     private synchronized @Nullable Account findLargestStalledAccount(boolean skipWaiting) {
         long nowNanos = nanoClock.getAsLong();
         Account largest = null;
@@ -163,7 +181,7 @@ public final class EvictingBudget {
             if (!account.evictable || (skipWaiting && account.waiting)) {
                 continue;
             }
-            if (largest == null || Long.highestOneBit(account.chargedBytes) > largest.chargedBytes) {
+            if (largest == null || account.isLargerThan(largest)) {
                 largest = account;
             }
         }
@@ -173,6 +191,7 @@ public final class EvictingBudget {
     /** The part of the budget that one connection or call holds. */
     public final class Account {
         private final String tenant;
+        private final @Nullable InetAddress source;
         private final Urgency urgency;
         private final Runnable evictor;
         private volatile long chargedBytes;
@@ -185,7 +204,8 @@ public final class EvictingBudget {
         /** Whether the latest reservation did not fit. */
         private boolean waiting;
 
-        private Account(String tenant, Urgency urgency, Runnable evictor) {
+        private Account(String tenant, @Nullable InetAddress source, Urgency urgency, Runnable evictor) {
+            this.source = source;
             this.tenant = tenant;
             this.urgency = urgency;
             this.evictor = evictor;
@@ -213,12 +233,18 @@ public final class EvictingBudget {
         }
 
         /**
-         * Like {@link #tryReserve}, for a transfer that may take minutes. It leaves over half as much free as the account then holds, so
-         * that such transfers exclude neither much smaller ones, nor one that is known to be fast.
+         * Like {@link #tryReserve}, for a transfer that may take minutes. It leaves room for the largest message, so that no mix of such
+         * transfers excludes one that is known to be fast. In a small budget, it leaves over half as much as the account then holds.
          */
         public boolean tryReserveForSlowTransfer(long bytes) {
             long totalBytes = chargedBytes + bytes;
-            return tryChargeWithEviction(bytes, /* reservation= */ true, isSmall(totalBytes) ? 0 : totalBytes / 2 + 1);
+            long fastTransferBytes = memory.getCapacityBytes() / RESERVE_DIVISOR >= ProtocolLimits.MAX_MESSAGE_BYTES
+                    ? ProtocolLimits.MAX_MESSAGE_BYTES
+                    : 0;
+            return tryChargeWithEviction(
+                    bytes,
+                    /* reservation= */ true,
+                    isSmall(totalBytes) ? 0 : Math.max(totalBytes / 2 + 1, fastTransferBytes));
         }
 
         private boolean tryChargeWithEviction(long bytes, boolean reservation, long spareBytes) {
@@ -382,7 +408,20 @@ public final class EvictingBudget {
             return true;
         }
 
+        private boolean isLargerThan(Account other) {
+            int order = Long.compare(Long.highestOneBit(chargedBytes), Long.highestOneBit(other.chargedBytes));
+            return order == 0 ? getSourceBytes() > other.getSourceBytes() : order > 0;
+        }
+
+        private long getSourceBytes() {
+            return source == null ? 0 : chargedBytesBySource.getOrDefault(source, 0L);
+        }
+
         private void setChargedBytes(long bytes) {
+            if (source != null) {
+                long sourceBytes = getSourceBytes() + bytes - chargedBytes;
+                chargedBytesBySource.compute(source, (_, _) -> sourceBytes == 0 ? null : sourceBytes);
+            }
             chargedBytes = bytes;
             if (bytes == 0) {
                 chargedAccounts.remove(this);

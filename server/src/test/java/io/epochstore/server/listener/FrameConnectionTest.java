@@ -4,6 +4,7 @@ import static io.epochstore.server.listener.FakeFrameSocket.encodeHeader;
 import static io.epochstore.server.listener.FakeFrameSocket.encodeOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.frame.FrameFormat;
 import io.epochstore.protocol.frame.FrameType;
@@ -14,6 +15,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,25 +157,48 @@ final class FrameConnectionTest {
 
     @Test
     void fewSlowUploadsDelayNoRequestOnAFastLink() {
-        assertThat(measureDelaySecondsBehindSlowUploads(4, (16 << 20) - 1)).isLessThanOrEqualTo(1);
+        assertThat(measureDelaySecondsBehindSlowUploads(Collections.nCopies(4, 16), 256 << 10, (16 << 20) - 1))
+                .isLessThanOrEqualTo(1);
     }
 
     @ParameterizedTest
     @CsvSource({"10, 1048576", "14, 1048576", "10, 16777215", "14, 16777215"})
     void slowUploadsThatFillTheBudgetDelayNoRequestOnAFastLink(int uploadCount, int fastRequestBytes) {
-        assertThat(measureDelaySecondsBehindSlowUploads(uploadCount, fastRequestBytes))
+        assertThat(measureDelaySecondsBehindSlowUploads(
+                        Collections.nCopies(uploadCount, 16), 256 << 10, fastRequestBytes))
                 .isLessThanOrEqualTo(1);
     }
 
-    /** Returns how long a request waits behind {@code uploadCount} of 16 MiB that each arrive at 256 KiB a second. */
-    private int measureDelaySecondsBehindSlowUploads(int uploadCount, int fastRequestBytes) {
+    @Test
+    void slowUploadsOfMixedSizesDelayNoRequestOnAFastLink() {
+        List<Integer> uploadMebibytes = new ArrayList<>(Collections.nCopies(9, 16));
+        uploadMebibytes.addAll(List.of(6, 6, 6));
+
+        assertThat(measureDelaySecondsBehindSlowUploads(uploadMebibytes, 256 << 10, (16 << 20) - 1))
+                .isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void uploadsThatTurnSlowAfterTheirSpeedTestDelayNoRequestOnAFastLink() {
+        int delaySeconds = measureDelaySecondsBehindSlowUploads(Collections.nCopies(10, 16), 1 << 20, (16 << 20) - 1);
+
+        KnownBug.expectFailure(
+                "bug-slow-uploads-delay-large-appends",
+                () -> assertThat(delaySeconds).isLessThanOrEqualTo(1));
+    }
+
+    /** Returns how long a request waits behind uploads that arrive at 256 KiB a second, after {@code burstBytes} at once. */
+    private int measureDelaySecondsBehindSlowUploads(
+            List<Integer> uploadMebibytes, int burstBytes, int fastRequestBytes) {
         int slowBytesPerSecond = 256 << 10;
-        ByteBuf slowRequest = encodeRequest(16 << 20);
+        Map<Integer, ByteBuf> slowRequests = new HashMap<>();
         Map<FakeFrameSocket, ByteBuf> uploads = new LinkedHashMap<>();
-        for (int index = 0; index < uploadCount; index++) {
-            ByteBuf unsent = slowRequest.duplicate();
+        for (int mebibytes : uploadMebibytes) {
+            ByteBuf unsent = slowRequests
+                    .computeIfAbsent(mebibytes << 20, FrameConnectionTest::encodeRequest)
+                    .duplicate();
             FakeFrameSocket socket = openCall();
-            socket.receive(unsent.readSlice(slowBytesPerSecond));
+            socket.receive(unsent.readSlice(burstBytes));
             uploads.put(socket, unsent);
         }
         ByteBuf fastRequest = encodeRequest(fastRequestBytes);

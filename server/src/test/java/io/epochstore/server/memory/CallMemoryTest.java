@@ -5,19 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The state of subscription streams in the budget for calls of a default node. */
+/** The state of subscription streams and the work of requests in the budget for calls of a default node. */
 class CallMemoryTest {
     private static final int SUBSCRIPTION_BYTES = 384;
 
     private final ListenerBudgets budgets = ListenerBudgets.create(() -> 0);
     private final List<String> evictedNames = new ArrayList<>();
 
-    /** Opens a stream on its own connection, and returns how many of {@code count} subscriptions are admitted. */
-    private int subscribe(String name, int count) {
+    private CallMemory openCall(String name) {
         var connection = new ConnectionMemory(budgets, () -> evictedNames.add(name));
         CallMemory call = connection.tryOpenCall(2048, _ -> {}).orElseThrow();
         assertThat(call.tryAuthorize()).isTrue();
+        return call;
+    }
+
+    /** Opens a stream on its own connection, and returns how many of {@code count} subscriptions are admitted. */
+    private int subscribe(String name, int count) {
+        CallMemory call = openCall(name);
         int admittedCount = 0;
         while (admittedCount < count && call.tryChargeState(SUBSCRIPTION_BYTES)) {
             admittedCount++;
@@ -33,6 +40,28 @@ class CallMemoryTest {
 
         assertThat(subscribe("late", 50_000)).isBetween(20_000, 49_999);
         assertThat(subscribe("small", 500)).isEqualTo(500);
+        assertThat(evictedNames).isEmpty();
+    }
+
+    /** A request is charged in steps as it is parsed and fans out, and keeps what it has while it waits for the store. */
+    @ParameterizedTest
+    @ValueSource(ints = {32 << 10, 256 << 10, 4 << 20})
+    void workOfManyLargeRequestsDoesNotExcludeASmallOne(int requestBytes) {
+        int stepBytes = 8 << 10;
+        CallMemory light = openCall("light");
+        int chargedBytes;
+        do {
+            CallMemory heavy = openCall("heavy");
+            chargedBytes = 0;
+            while (chargedBytes < requestBytes && heavy.tryChargeWork(stepBytes)) {
+                chargedBytes += stepBytes;
+            }
+        } while (chargedBytes == requestBytes);
+
+        for (int index = 0; index < 100; index++) {
+            assertThat(light.tryChargeWork(2 * stepBytes)).isTrue();
+            light.releaseWork(2 * stepBytes);
+        }
         assertThat(evictedNames).isEmpty();
     }
 

@@ -165,23 +165,23 @@ class EvictingBudgetTest {
     void idleAccountsOfOneTenantDoNotExcludeTheUnevictableChargesOfAnother(int accountBytes) {
         while (openAccount("heavy", 0).tryCharge(accountBytes)) {}
         assertThat(memory.getUsedBytes()).isGreaterThan(8192 * 4 / 5);
-        while (budget.tryChargeUnevictable("heavy", 8)) {}
+        while (budget.tryChargeUnevictable("heavy", 8, 8)) {}
 
-        assertThat(budget.tryChargeUnevictable("light", 8)).isTrue();
+        assertThat(budget.tryChargeUnevictable("light", 8, 8)).isTrue();
         assertThat(evictedNames).isEmpty();
     }
 
     @Test
     void unevictableChargesLeaveRoomForLargeAccounts() {
         int tenantCount = 0;
-        while (budget.tryChargeUnevictable("tenant " + tenantCount, 8)) {
+        while (budget.tryChargeUnevictable("tenant " + tenantCount, 8, 8)) {
             tenantCount++;
         }
         assertThat(memory.getUsedBytes()).isBetween(8192L * 3 / 4, 8192L * 4 / 5);
 
         IntStream.range(0, tenantCount).forEach(index -> budget.releaseUnevictable("tenant " + index, 8));
         openAccount("large", 7000);
-        assertThat(budget.tryChargeUnevictable("light", 8)).isTrue();
+        assertThat(budget.tryChargeUnevictable("light", 8, 8)).isTrue();
     }
 
     @Test

@@ -36,6 +36,9 @@ class QueryLimiterTest {
     /** The queries of all tenants, which fit 4/5 of that budget. */
     private static final int MAX_NODE_QUERY_COUNT = 15_420;
 
+    /** With those of connections that have only one, which leave room for 256 more in 15/16 of that budget. */
+    private static final int MAX_LIGHT_QUERY_COUNT = 17_814;
+
     private final ListenerBudgets budgets = ListenerBudgets.create(() -> 0);
     private final CallMemory memory = openCall();
 
@@ -61,13 +64,20 @@ class QueryLimiterTest {
     @Test
     void queriesOfAllTenantsFitTheNodeLimit() {
         var outage = new CompletableFuture<String>();
-        List<CallMemory> tenants = Stream.generate(this::openCall).limit(4).toList();
+        List<CallMemory> tenants = List.of(memory, openCall(), openCall(), openCall());
         for (int count = 0; count < MAX_NODE_QUERY_COUNT; count++) {
             assertThat(QueryLimiter.startQuery(tenants.get(count % tenants.size()), 1, () -> outage))
                     .isNotDone();
         }
 
         assertRefused(1);
+        for (int count = MAX_NODE_QUERY_COUNT; count < MAX_LIGHT_QUERY_COUNT; count++) {
+            assertThat(QueryLimiter.startQuery(openCall(), 1, () -> outage))
+                    .as("the only query of a connection")
+                    .isNotDone();
+        }
+        assertThatThrownBy(() -> QueryLimiter.startQuery(openCall(), 1, () -> outage))
+                .isInstanceOf(RequestException.class);
     }
 
     @Test

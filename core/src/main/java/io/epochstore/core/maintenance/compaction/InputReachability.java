@@ -33,9 +33,12 @@ final class InputReachability {
 
     /** Probes the container's prefix in each bucket that has an input of {@code job}, until it answers. Does not block. */
     void startProbes(CompactionJob job) {
-        streamInputBuckets(job).flatMap(this::streamCopyBuckets).filter(probedBuckets::add).forEach(bucket -> {
-            var _ = scheduler.forkAction("compaction-probe", () -> probeBucket(bucket));
-        });
+        streamInputBuckets(job)
+                .flatMap(this::streamCopyBuckets)
+                .filter(probedBuckets::add)
+                .forEach(bucket -> {
+                    var _ = scheduler.forkAction("compaction-probe", () -> probeBucket(bucket));
+                });
     }
 
     /** A refusal is an answer too. Only failed attempts count, since a busy node delays the requests of compaction. */
@@ -59,11 +62,15 @@ final class InputReachability {
     /** An input in a log bucket can also be read from a majority of its three copies. */
     private boolean isFailing(int bucket) {
         return failingBuckets.contains(bucket)
-                && streamCopyBuckets(bucket).filter(copy -> !failingBuckets.contains(copy)).count() < 2;
+                && streamCopyBuckets(bucket)
+                                .filter(copy -> !failingBuckets.contains(copy))
+                                .count()
+                        < 2;
     }
 
     private IntStream streamInputBuckets(CompactionJob job) {
-        return job.inputs().stream().mapToInt(input -> store.buckets().locate(input.chunk().format()));
+        return job.inputs().stream()
+                .mapToInt(input -> store.buckets().locate(input.chunk().format()));
     }
 
     /** Returns the buckets that may have a copy of an object in {@code bucket}, including that one. */
