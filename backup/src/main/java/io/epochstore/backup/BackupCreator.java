@@ -24,10 +24,10 @@ import io.epochstore.runtime.Parallel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -90,7 +90,7 @@ public final class BackupCreator {
      * @param duration of all attempts
      * @param failuresByContainerId why the backup has these containers only as they were in the previous one
      */
-    public record Report(Duration duration, SortedMap<Integer, RuntimeException> failuresByContainerId) {}
+    public record Report(Duration duration, NavigableMap<Integer, RuntimeException> failuresByContainerId) {}
 
     /** What the attempts that follow one latest backup have copied. After another backup, a prune may delete it. */
     private record Work(

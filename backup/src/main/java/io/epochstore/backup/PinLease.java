@@ -10,8 +10,8 @@ import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +34,7 @@ final class PinLease implements AutoCloseable {
     private final long pinId;
     private final String reason;
     private final Map<Integer, PinnedVersion> versions = new ConcurrentHashMap<>();
-    private final SortedMap<Integer, RuntimeException> failures = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Integer, RuntimeException> failures = new ConcurrentSkipListMap<>();
     private final Set<Integer> pinnedContainerIds = new ConcurrentSkipListSet<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile CompletableFuture<Void> pinning = CompletableFuture.completedFuture(null);
@@ -73,7 +73,7 @@ final class PinLease implements AutoCloseable {
     }
 
     /** Returns, by container, why {@link #pinContainers} has omitted it. */
-    SortedMap<Integer, RuntimeException> getFailures() {
+    NavigableMap<Integer, RuntimeException> getFailures() {
         return failures;
     }
 

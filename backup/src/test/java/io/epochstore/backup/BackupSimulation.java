@@ -127,7 +127,11 @@ public final class BackupSimulation {
         site.store.setFaultInjector(_ -> new StoreFault.None());
         verifyRestoredCluster(restored, backup);
         verifyPinsEnd();
-        alternateHistories(restored);
+        try {
+            alternateHistories(restored);
+        } catch (CorruptObjectException failure) {
+            throw new AssertionError("BackupsAreComplete: " + failure.getMessage(), failure);
+        }
         List.copyOf(checks).forEach(scheduler::await);
     }
 

@@ -2,10 +2,12 @@ package io.epochstore.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -80,7 +82,7 @@ class UnavailableContainerTest {
     }
 
     @Test
-    void backupFailsWithoutAPreviousOneOrAnyPinOrKafkasCatalog() {
+    void backupFailsWithoutAPreviousOneOrAnyPin() {
         TestSite.runScenario(0, site -> {
             TestCluster cluster = TestCluster.format(site, 2, 1);
             cluster.refusePins(containerId -> containerId == 1);
@@ -90,13 +92,23 @@ class UnavailableContainerTest {
             cluster.refusePins(_ -> true);
             assertThatThrownBy(cluster::createBackup).hasMessageContaining("has no owner");
 
-            cluster.refusePins(_ -> false);
+            assertThat(site.snapshotRepository().readCatalog().backups()).hasSize(1);
+        });
+    }
+
+    @Test
+    void backupHasTheOtherContainersWhileThatOfKafkasCatalogDoesNotServe() {
+        TestSite.runScenario(0, site -> {
+            TestCluster cluster = TestCluster.format(site, 2, 1);
             new RecordedSegment(site, cluster, 1, KafkaSegments.CATALOG_NAME).appendBytes(1);
             cluster.createBackup();
             cluster.refusePins(containerId -> containerId == 1);
-            assertThatThrownBy(cluster::createBackup).hasMessageContaining("has no owner");
 
-            assertThat(site.snapshotRepository().readCatalog().backups()).hasSize(2);
+            Throwable failure = catchThrowable(cluster::createBackup);
+
+            KnownBug.expectFailure(
+                    "bug-unavailable-container-stops-backups",
+                    () -> assertThat(failure).isNull());
         });
     }
 }

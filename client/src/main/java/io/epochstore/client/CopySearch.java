@@ -8,7 +8,7 @@ import io.epochstore.protocol.v1.ExportAttributesResponse;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -30,7 +30,7 @@ record CopySearch(EpochstoreClient client, OwnerCalls calls, Predicate<String> i
      *
      * @param unidentifiedNames the segments whose name or origin a repair has lost
      */
-    record Result(SortedSet<String> copyNames, SortedSet<String> unidentifiedNames) {}
+    record Result(NavigableSet<String> copyNames, NavigableSet<String> unidentifiedNames) {}
 
     Result findCopies() {
         var result = new Result(new TreeSet<>(), new TreeSet<>());

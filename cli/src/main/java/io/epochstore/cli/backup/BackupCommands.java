@@ -34,8 +34,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -359,7 +359,7 @@ public final class BackupCommands {
                 .collect(Collectors.joining());
     }
 
-    private void throwIfRepeated(Backup backup, SortedMap<Integer, RuntimeException> failuresByContainerId) {
+    private void throwIfRepeated(Backup backup, NavigableMap<Integer, RuntimeException> failuresByContainerId) {
         if (!failuresByContainerId.isEmpty()) {
             spec.commandLine()
                     .getErr()
