@@ -70,7 +70,7 @@ final class SegmentDrafts {
     SegmentDraft addSegment(long segmentId, List<SegmentRow> rows, Optional<ChunkKey> rowLossCause) {
         var segment = new SegmentDraft(segmentId);
         rows.forEach(segment::mergeRow);
-        if (Stream.of(Table.WRITERS, Table.ATTRIBUTES)
+        if (Stream.of(Table.WRITERS, Table.ATTRIBUTES, Table.PENDING_DELETIONS)
                 .anyMatch(table ->
                         tables.findLossCause(table.encodeKey(segmentId)).isPresent())) {
             segment.addLostWriters();

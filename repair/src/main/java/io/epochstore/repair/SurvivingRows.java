@@ -22,6 +22,7 @@ import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.format.metadata.PendingDeletions;
 import io.epochstore.core.format.metadata.PinnedKeyRow;
 import io.epochstore.core.format.metadata.PrefixWatches;
 import io.epochstore.core.format.metadata.RowCodec;
@@ -126,7 +127,11 @@ final class SurvivingRows {
             }
         }
         AttributeRows.writeRows(
-                Lists.transform(replayed, StoredLogHeader::header), output.getAttributes(), output.getChanges()::put);
+                Lists.transform(replayed, StoredLogHeader::header),
+                output.getAttributes(),
+                /* deletionBudgetBytes= */ Long.MAX_VALUE,
+                output.getChanges()::put,
+                output.getChanges()::put);
         finishRules();
         tailLossCause.ifPresent(this::addLostOperations);
         tailLost = tailLossCause.isPresent();
@@ -299,6 +304,8 @@ final class SurvivingRows {
                 entry.streamValues()
                         .map(codec::decodeWriter)
                         .forEach(row -> writers.mergeRow(row, entry.lossCause().isPresent()));
+            case PENDING_DELETIONS -> applyPendingDeletion(entry);
+            case PENDING_DELETION_SEGMENTS -> {}
             case PACKS -> addPackPage(entry);
             case LOST_AND_FOUND ->
                 entry.findLikelyValue().map(codec::decodeLostAndFound).ifPresent(lostAndFound::addStoredRow);
@@ -323,6 +330,17 @@ final class SurvivingRows {
             // Each segment row writes its entry.
             case GRACE_PERIODS -> {}
             default -> copyRow(entry);
+        }
+    }
+
+    /**
+     * The attributes precede these rows. No pending deletion is copied, since those of different times may overlap. One that may be
+     * outdated could contain later puts, so it is dropped like a lost tombstone, and its segment is suspended.
+     */
+    private void applyPendingDeletion(SurvivingTables.Entry entry) {
+        if (entry.lossCause().isEmpty() && !entry.hasTombstone()) {
+            entry.findLikelyValue()
+                    .ifPresent(row -> output.getAttributes().deleteRange(PendingDeletions.decodeDeletion(codec, row)));
         }
     }
 

@@ -119,6 +119,10 @@ final class RepairCluster {
         config = config.withCheckpoint(config.checkpoint().withInline(new InlineSettings(1000, 1, 3, 4)));
     }
 
+    void setTableSettings(TableSettings tables) {
+        config = config.withTable(tables);
+    }
+
     /** Gives all later nodes a grace period. */
     void setGracePeriod(Duration period) {
         config = config.withGc(config.gc().withGracePeriod(period));

@@ -27,11 +27,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A header lives until its checkpoint, which is long enough for the garbage collector to copy it several times. It
  * therefore keeps its appends and attributes encoded, and indexes them with primitive arrays: no object is retained for an
- * append or for a segment. Only a section with many attribute operations keeps their {@link AttributeChanges}, once it is read.
+ * append or for a segment. Only a section with many operations keeps its {@link AttributeChanges}, once it is read.
  */
 public final class LogHeader {
     /** A section with at most this many attribute operations decodes them for each use. */
     private static final int MAX_UNINDEXED_OPERATIONS = 16;
+
+    /** Likewise for all operations of a section, since the decoding crosses its appends. */
+    private static final int MAX_UNINDEXED_SECTION_OPERATIONS = 64;
 
     // Estimated heap sizes.
     private static final int FIXED_BYTES = 512;
@@ -54,7 +57,7 @@ public final class LogHeader {
     /** The sections that change attributes, by index. */
     private final BitSet attributeSections = new BitSet();
 
-    /** Those with over {@link #MAX_UNINDEXED_OPERATIONS}. */
+    /** Those with too many operations to decode for each use. */
     private final Map<Integer, Supplier<AttributeChanges>> attributeIndexes = new HashMap<>();
 
     // Only the constructor changes these.
@@ -126,6 +129,7 @@ public final class LogHeader {
         checkArgument(operationCount > 0, "segment %s has no operations", segmentId);
         int payloadLength = 0;
         int attributeCount = 0;
+        int attributeBytes = 0;
         for (int remaining = operationCount; remaining > 0; remaining--) {
             if (LogCodec.trySkipToAppendOffset(reader)) {
                 long offset = reader.readVarLong();
@@ -138,9 +142,11 @@ public final class LogHeader {
                 payloadLength = Math.addExact(payloadLength, length);
                 appendCount++;
             } else {
+                int position = reader.getPosition();
                 LogOperation operation = LogCodec.readOperation(reader, segmentId);
                 if (operation instanceof LogOperation.AttributeOperation) {
                     attributeCount++;
+                    attributeBytes += reader.getPosition() - position;
                     hasAttributeDeletions |= operation instanceof LogOperation.DeleteAttributes;
                 } else {
                     controls.add(operation);
@@ -148,10 +154,10 @@ public final class LogHeader {
             }
         }
         attributeSections.set(index, attributeCount > 0);
-        if (attributeCount > MAX_UNINDEXED_OPERATIONS) {
+        if (attributeCount > (operationCount > MAX_UNINDEXED_SECTION_OPERATIONS ? 0 : MAX_UNINDEXED_OPERATIONS)) {
             attributeIndexes.put(index, Suppliers.memoize(() -> decodeAttributeChanges(index)));
             // The encoded size bounds that of the values.
-            attributeHeapBytes += (long) ATTRIBUTE_BYTES * attributeCount + reader.getPosition() - bodyPositions[index];
+            attributeHeapBytes += (long) ATTRIBUTE_BYTES * attributeCount + attributeBytes;
         } else {
             unindexedAttributeCount += attributeCount;
         }

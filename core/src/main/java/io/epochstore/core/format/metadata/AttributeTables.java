@@ -2,8 +2,8 @@ package io.epochstore.core.format.metadata;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ComparisonChain;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import io.epochstore.core.api.Attribute;
@@ -17,7 +17,7 @@ import io.epochstore.core.format.table.TableView;
 import io.epochstore.core.format.table.WriteBatch;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,15 +30,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Indexes are stored in descending order, so that a floor lookup is a forward seek.
  */
 public sealed class AttributeTables {
-    /** A larger range deletion reads ahead by itself. */
-    private static final int PREFETCHED_DELETION_BLOCKS = 16;
-
     final RowCodec codec;
     final TableView rows;
+    private final PendingDeletions pendingDeletions;
 
     AttributeTables(RowCodec codec, TableView rows) {
         this.codec = codec;
         this.rows = rows;
+        pendingDeletions = new PendingDeletions(codec, rows);
     }
 
     /** An attribute key within its container. Keys have the order of their rows, in which indexes descend. */
@@ -62,7 +61,7 @@ public sealed class AttributeTables {
 
     /** A range of attribute keys within its container. */
     public record KeyRange(long segmentId, AttributeRange range) {
-        private boolean hasOneKey() {
+        boolean hasOneKey() {
             return range.firstIndex() == range.lastIndex();
         }
     }
@@ -70,16 +69,23 @@ public sealed class AttributeTables {
     /** Looks up {@code keys} in parallel, and passes each attribute that exists, expired or not, to {@code action}. */
     public void forEachAttribute(SortedSet<Key> keys, BiConsumer<Key, Attribute> action) {
         List<Key> sortedKeys = List.copyOf(keys);
+        Map<Long, PendingDeletions.Cursor> deletions = Maps.toMap(
+                pendingDeletions.selectSegmentIds(
+                        sortedKeys.stream().map(Key::segmentId).distinct().toList()),
+                pendingDeletions::openCursor);
         Iterator<Key> nextKeys = sortedKeys.iterator();
         rows.forEach(Lists.transform(sortedKeys, AttributeTables::encodeKey), found -> {
             Key key = nextKeys.next();
-            found.ifPresent(row -> action.accept(key, decodeAttribute(codec, row)));
+            PendingDeletions.Cursor cursor = deletions.get(key.segmentId());
+            found.filter(_ -> cursor == null || cursor.findContaining(key.attributeKey()) == null)
+                    .ifPresent(row -> action.accept(key, decodeAttribute(codec, row)));
         });
     }
 
     /** Scans {@code range} by descending index, expired attributes included. */
     public Stream<Attribute> scanDescending(long segmentId, AttributeRange range) {
-        return scanRows(segmentId, range).map(row -> decodeAttribute(codec, row));
+        TableView.ScanRange scanRange = toScanRange(segmentId, range);
+        return scanAttributes(segmentId, scanRange.firstKey(), scanRange.end());
     }
 
     /**
@@ -89,8 +95,7 @@ public sealed class AttributeTables {
     public Stream<Attribute> scanUnexpired(
             long segmentId, AttributeRange range, long startOffset, Consumer<AttributeRange> onLongGap) {
         TableView.ScanRange scanRange = toScanRange(segmentId, range);
-        Iterator<Row> remaining =
-                rows.scanWithTombstones(scanRange.firstKey(), scanRange.end()).iterator();
+        Iterator<Row> remaining = iterateRows(segmentId, scanRange.firstKey(), scanRange.end());
         return Streams.stream(new AbstractIterator<Attribute>() {
             private long gapLastIndex = range.lastIndex();
 
@@ -122,32 +127,25 @@ public sealed class AttributeTables {
 
     /** Scans all namespaces of a segment, expired attributes included. */
     public Stream<Attribute> scanSegment(long segmentId) {
-        return rows.scan(Table.ATTRIBUTES.encodeKey(segmentId), Table.ATTRIBUTES.getEnd(segmentId))
-                .map(row -> decodeAttribute(codec, row));
+        return scanAttributes(segmentId, Table.ATTRIBUTES.encodeKey(segmentId), Table.ATTRIBUTES.getEnd(segmentId));
     }
 
     /** Like {@link #scanSegment(long)}, from the attribute that follows {@code afterKey}. */
     public Stream<Attribute> scanSegment(long segmentId, AttributeKey afterKey) {
-        return rows.scan(encodeKey(new Key(segmentId, afterKey)), Table.ATTRIBUTES.getEnd(segmentId))
-                .map(row -> decodeAttribute(codec, row))
+        return scanAttributes(segmentId, encodeKey(new Key(segmentId, afterKey)), Table.ATTRIBUTES.getEnd(segmentId))
                 .filter(attribute -> !attribute.key().equals(afterKey));
     }
 
-    /** Returns the tombstones that delete the disjoint {@code ranges}. Both are in key order. A range of one key needs no read. */
-    public Iterator<Row> iterateTombstones(Iterator<KeyRange> ranges) {
-        Iterator<KeyRange> prefetched = rows.prefetchScans(
-                ranges,
-                keys -> keys.hasOneKey() ? Optional.empty() : Optional.of(toScanRange(keys.segmentId(), keys.range())),
-                PREFETCHED_DELETION_BLOCKS);
-        return Iterators.transform(
-                Iterators.concat(Iterators.transform(prefetched, this::iterateDeletedKeys)), key -> new Row(key, null));
+    /**
+     * Returns the tombstones that delete the disjoint {@code ranges}. Both are in key order. A range of one key needs no read. The
+     * others share {@code budgetBytes}, and {@code onDeferred} receives the parts that must become {@link PendingDeletions}.
+     */
+    public Iterator<Row> iterateTombstones(Iterator<KeyRange> ranges, long budgetBytes, Consumer<KeyRange> onDeferred) {
+        return new DeletionExpander(codec, rows, budgetBytes, onDeferred).iterateTombstones(ranges);
     }
 
-    private Iterator<byte[]> iterateDeletedKeys(KeyRange keys) {
-        return keys.hasOneKey()
-                ? Iterators.singletonIterator(
-                        toScanRange(keys.segmentId(), keys.range()).firstKey())
-                : Iterators.transform(scanRows(keys.segmentId(), keys.range()).iterator(), Row::getKey);
+    public PendingDeletions getPendingDeletions() {
+        return pendingDeletions;
     }
 
     public static Row encodeAttribute(long segmentId, Attribute attribute) {
@@ -165,12 +163,28 @@ public sealed class AttributeTables {
                 new byte[0]);
     }
 
-    private Stream<Row> scanRows(long segmentId, AttributeRange range) {
-        TableView.ScanRange scanRange = toScanRange(segmentId, range);
-        return rows.scan(scanRange.firstKey(), scanRange.end());
+    /** Every scan of a reader uses this. It includes tombstones, and omits what a pending deletion contains. */
+    private Iterator<Row> iterateRows(long segmentId, byte[] firstKey, KeyBound end) {
+        return pendingDeletions.containsSegment(segmentId)
+                ? pendingDeletions.iterateUndeletedRows(segmentId, firstKey, end)
+                : rows.scanWithTombstones(firstKey, end).iterator();
     }
 
-    private static TableView.ScanRange toScanRange(long segmentId, AttributeRange range) {
+    private Stream<Attribute> scanAttributes(long segmentId, byte[] firstKey, KeyBound end) {
+        return Streams.stream(iterateRows(segmentId, firstKey, end))
+                .filter(row -> !row.isTombstone())
+                .map(row -> decodeAttribute(codec, row));
+    }
+
+    /** Returns the part of {@code range} from its row {@code firstRow} on. */
+    static AttributeRange getRemainder(RowCodec codec, AttributeRange range, Row firstRow) {
+        return new AttributeRange(
+                range.namespace(),
+                range.firstIndex(),
+                decodeKey(codec, firstRow, 1).index());
+    }
+
+    static TableView.ScanRange toScanRange(long segmentId, AttributeRange range) {
         return new TableView.ScanRange(
                 Table.ATTRIBUTES.encodeKey(segmentId, range.namespace(), invertOrder(range.lastIndex())),
                 Table.ATTRIBUTES.getEnd(segmentId, range.namespace(), invertOrder(range.firstIndex())));
@@ -180,13 +194,13 @@ public sealed class AttributeTables {
         return codec.decodeValue(row, value -> AttributeCodec.readValue(decodeKey(codec, row, 1), value));
     }
 
-    private static AttributeKey decodeKey(RowCodec codec, Row row, int namespaceFieldIndex) {
+    static AttributeKey decodeKey(RowCodec codec, Row row, int namespaceFieldIndex) {
         return new AttributeKey(
                 codec.decodeKeyField(row.getKey(), namespaceFieldIndex),
                 invertOrder(codec.decodeKeyField(row.getKey(), namespaceFieldIndex + 1)));
     }
 
-    private static byte[] encodeKey(Key key) {
+    static byte[] encodeKey(Key key) {
         return Table.ATTRIBUTES.encodeKey(
                 key.segmentId(),
                 key.attributeKey().namespace(),
@@ -194,7 +208,7 @@ public sealed class AttributeTables {
     }
 
     /** Maps descending signed order to ascending unsigned order, and back. */
-    private static long invertOrder(long index) {
+    static long invertOrder(long index) {
         return index ^ Long.MAX_VALUE;
     }
 
@@ -207,11 +221,23 @@ public sealed class AttributeTables {
             this.changes = changes;
         }
 
+        /** The segment must have no pending deletion. */
         public void putAttribute(long segmentId, Attribute attribute) {
             changes.put(encodeAttribute(segmentId, attribute));
             if (attribute.expiryOffset() != Attribute.NEVER_EXPIRES) {
                 changes.put(encodeExpiry(segmentId, attribute));
             }
+        }
+
+        /** Writes a tombstone for each attribute of {@code keys}, however many they are. */
+        public void deleteRange(KeyRange keys) {
+            TableView.ScanRange scanRange = toScanRange(keys.segmentId(), keys.range());
+            rows.scan(scanRange.firstKey(), scanRange.end()).forEach(row -> changes.delete(row.getKey()));
+        }
+
+        /** See {@link PendingDeletions#expandDeletions}. */
+        public int expandPendingDeletions(long segmentId, int maxCount) {
+            return getPendingDeletions().expandDeletions(segmentId, maxCount, changes);
         }
 
         /**
@@ -241,7 +267,11 @@ public sealed class AttributeTables {
             KeyBound cursor =
                     KeyBound.before(rows.get(markKey).map(Row::getValue).orElse(new byte[0]));
             int deletedCount = 0;
-            for (Table table : List.of(Table.ATTRIBUTES, Table.ATTRIBUTE_EXPIRIES)) {
+            for (Table table : List.of(
+                    Table.ATTRIBUTES,
+                    Table.ATTRIBUTE_EXPIRIES,
+                    Table.PENDING_DELETIONS,
+                    Table.PENDING_DELETION_SEGMENTS)) {
                 Iterator<Row> remaining = rows.scan(table.encodeKey(segmentId), cursor, table.getEnd(segmentId))
                         .iterator();
                 for (; deletedCount < maxCount && remaining.hasNext(); deletedCount++) {

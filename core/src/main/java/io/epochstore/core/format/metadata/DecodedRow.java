@@ -43,7 +43,8 @@ public record DecodedRow(
     private static Object decodeValue(RowCodec codec, Table table, Row row) {
         return switch (table) {
             case COUNTERS, SEGMENT_NAMES, RETENTION_TIMES, GRACE_PERIODS -> codec.decodeNumber(row);
-            case AUDIT_STATE, ATTRIBUTE_EXPIRIES, PENDING_MARKS, RETENTION_QUEUE -> row.getValue();
+            case AUDIT_STATE, ATTRIBUTE_EXPIRIES, PENDING_DELETION_SEGMENTS, PENDING_MARKS, RETENTION_QUEUE ->
+                row.getValue();
             case SEGMENTS -> codec.decodeSegment(row);
             case HISTORIES -> HistoryRow.decode(codec, row);
             case FORK_LENGTHS -> ForkRow.decode(codec, row);
@@ -51,6 +52,8 @@ public record DecodedRow(
             case SEGMENT_PROGRESS -> codec.decodeProgress(row);
             case WRITERS -> codec.decodeWriter(row);
             case ATTRIBUTES -> AttributeTables.decodeAttribute(codec, row);
+            case PENDING_DELETIONS ->
+                PendingDeletions.decodeDeletion(codec, row).range();
             case PACKS -> codec.decodePack(row);
             case INLINE_PACKS -> InlineExtents.decodePackList(codec, row);
             case GARBAGE -> codec.decodeGarbage(row);

@@ -38,6 +38,10 @@ public enum Table {
     ATTRIBUTES(UserTextRange.ATTRIBUTE_PREFIX),
     /** An index of the attributes that expire, by expiry offset. It may list one that has since been replaced or deleted. */
     ATTRIBUTE_EXPIRIES(UserTextRange.ATTRIBUTE_EXPIRY_PREFIX),
+    /** See {@link PendingDeletions}. */
+    PENDING_DELETIONS(UserTextRange.PENDING_DELETION_PREFIX),
+    /** The segments that may have a row in {@link #PENDING_DELETIONS}. Readers of the others do not cross its tombstones. */
+    PENDING_DELETION_SEGMENTS(51),
     /** Keyed by a number, because a key can become a bound in a permanent epoch record, where a name could not be erased. */
     RULES(35),
     /** An index of the segments that have a grace period, with the earliest time at which their first one ends. */

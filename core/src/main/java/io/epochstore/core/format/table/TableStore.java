@@ -56,6 +56,10 @@ public final class TableStore {
         level1 = new Level1Capacity(settings);
     }
 
+    public TableSettings getSettings() {
+        return settings;
+    }
+
     /** Returns a view of {@code chunks}. Makes no request. */
     public TableView openView(List<TableChunkDescriptor> chunks) {
         return new TableView(
@@ -107,6 +111,14 @@ public final class TableStore {
     /** Returns whether flushes must wait for a merge, to bound the journal's size and the cost of a lookup. */
     public boolean isLevel0Full(List<TableChunkDescriptor> chunks) {
         return new MergePolicy(settings, chunks).isLevel0Full();
+    }
+
+    /** Returns whether a merge of {@code chunks} can be far larger than usual, because it cannot split the attributes of a segment. */
+    public boolean hasOversizedUnit(List<TableChunkDescriptor> chunks) {
+        return SortedRun.groupChunks(chunks).stream()
+                .flatMap(run -> run.listMergeUnits().stream())
+                .anyMatch(unit ->
+                        MergePolicy.sumSizeBytes(unit) > (long) settings.levelSizeRatio() * settings.chunkSizeBytes());
     }
 
     /** Returns the heap that {@link #merge} needs: its read-ahead, the uploads, and the chunk being encoded. */

@@ -83,6 +83,11 @@ public final class TableView {
         return new TableView(loader, scheduler, runs, batch, readAheadBlocks, condition, scanListener);
     }
 
+    /** Returns a view whose scans pass each row and tombstone that they read from a run to {@code listener}, replaced ones too. */
+    public TableView withScanListener(Consumer<Row> listener) {
+        return new TableView(loader, scheduler, runs, batch, readAheadBlocks, mayReadAhead, listener);
+    }
+
     /**
      * Returns the result of {@code query}, which must have no effect, and whose caller has charged memory for scans of {@code
      * expectedBytes}. A scan's read-ahead grows with the rows that it crosses, deleted ones too. A query that crosses more therefore
@@ -91,7 +96,7 @@ public final class TableView {
     public <T> T runBoundedQuery(long expectedBytes, Function<TableView, T> query) {
         var freeBytes = new AtomicLong(expectedBytes + UNCHARGED_SCAN_BYTES);
         try {
-            return query.apply(new TableView(loader, scheduler, runs, batch, readAheadBlocks, mayReadAhead, row -> {
+            return query.apply(withScanListener(row -> {
                 if (freeBytes.addAndGet(-row.getSizeBytes()) < 0) {
                     throw new LongScanException();
                 }

@@ -16,6 +16,7 @@ public final class UserTextRange {
     // The first bytes of attribute keys. A segment id follows, and then at most three 64-bit fields.
     public static final byte ATTRIBUTE_PREFIX = 16;
     public static final byte ATTRIBUTE_EXPIRY_PREFIX = 17;
+    public static final byte PENDING_DELETION_PREFIX = 50;
 
     private static final int SEGMENT_PREFIX_BYTES = 1 + Long.BYTES;
     private static final int MAX_ATTRIBUTE_KEY_BYTES = SEGMENT_PREFIX_BYTES + 3 * Long.BYTES;
@@ -47,7 +48,10 @@ public final class UserTextRange {
     }
 
     static boolean isAttributeKey(byte[] key) {
-        return key.length >= SEGMENT_PREFIX_BYTES && (key[0] == ATTRIBUTE_PREFIX || key[0] == ATTRIBUTE_EXPIRY_PREFIX);
+        return key.length >= SEGMENT_PREFIX_BYTES
+                && (key[0] == ATTRIBUTE_PREFIX
+                        || key[0] == ATTRIBUTE_EXPIRY_PREFIX
+                        || key[0] == PENDING_DELETION_PREFIX);
     }
 
     static byte[] widenLowerBound(byte[] key) {

@@ -111,7 +111,7 @@ public final class Marker {
                 .readDurable(version -> prefetchByDryRun(version.metadata(), segmentIds, start, maxRows))
                 .isPresent();
         boolean fullPage = segmentIds.size() == MAX_BATCH_SEGMENTS;
-        Urgency urgency = fullPage || expectsRemainder ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT;
+        Urgency urgency = fullPage || expectsRemainder ? Urgency.BACKLOG : Urgency.NEXT_CHECKPOINT;
         var remainder = new AtomicReference<Optional<Cursor>>();
         loop.commitTransaction(
                 urgency, transaction -> remainder.set(markSegments(transaction.rows(), segmentIds, start, maxRows)));

@@ -70,6 +70,7 @@ final class MarkingBatch {
         if (segment.isPurged()) {
             remainingRows -= rows.getAttributes().purgeSegment(segmentId, remainingRows);
         } else {
+            remainingRows -= rows.getAttributes().expandPendingDeletions(segmentId, remainingRows);
             removeExpiredAttributes(segment);
         }
         removeExtents(segmentId, segment.isPurged() ? Long.MAX_VALUE : segment.getStoredStartOffset());

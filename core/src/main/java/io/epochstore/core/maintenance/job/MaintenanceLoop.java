@@ -140,18 +140,18 @@ public final class MaintenanceLoop {
     /**
      * Blocks until the changes of {@code body} are durable. Only the loop's task may call it.
      *
-     * <p>A transaction is published immediately, whatever its {@code urgency}, while a request waits or runs. So is the
-     * loop's first one: an epoch may be shorter than the checkpoint delay, and must still record progress.
+     * <p>A transaction for the next checkpoint is published immediately while a request waits or runs. So is the
+     * loop's first one of any {@code urgency}: an epoch may be shorter than the checkpoint delay, and must still record progress.
      */
     public void commitTransaction(Urgency urgency, Consumer<Transaction> body) {
         CompletableFuture<?> durable = context.submitTransaction(hasCommitted ? urgency : Urgency.IMMEDIATE, body);
         hasCommitted = true;
-        if (urgency != Urgency.IMMEDIATE) {
+        if (urgency == Urgency.NEXT_CHECKPOINT) {
             // The next checkpoint may be many seconds away, in which other containers can run the job.
             releasePermit();
         }
         scheduler.awaitCompletion(CompletableFuture.anyOf(durable, getRequestArrival()));
-        if (!durable.isDone() && urgency != Urgency.IMMEDIATE) {
+        if (!durable.isDone() && urgency == Urgency.NEXT_CHECKPOINT) {
             scheduler.await(context.submitTransaction(Urgency.IMMEDIATE, _ -> {}));
         }
         scheduler.await(durable);

@@ -2,9 +2,13 @@ package io.epochstore.core.state.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
@@ -15,6 +19,7 @@ import io.epochstore.core.format.log.AttributeChanges;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.AttributeTables;
+import io.epochstore.core.format.metadata.PendingDeletions;
 import io.epochstore.core.format.table.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,10 +29,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the attribute operations of the live log to the rows of the tables, for row loads and for checkpoints. Methods block. */
@@ -99,18 +106,39 @@ public final class AttributeRows {
      * segment row, and is idempotent.
      *
      * @param stored the rows before {@code log}
+     * @param deletionBudgetBytes see {@link AttributeTables#iterateTombstones}
+     * @param pendingOutput receives the changes of the {@link PendingDeletions}, in no order; the last row of a key counts
      */
-    public static void writeRows(List<LogHeader> log, AttributeTables stored, Consumer<Row> output) {
+    public static void writeRows(
+            List<LogHeader> log,
+            AttributeTables stored,
+            long deletionBudgetBytes,
+            Consumer<Row> output,
+            Consumer<Row> pendingOutput) {
         Iterator<AttributeTables.KeyRange> deletions = Iterators.concat(Iterators.transform(
                 iterateChanges(
                         log.stream().filter(LogHeader::hasAttributeDeletions).toList()),
                 segment -> Iterators.transform(
                         segment.changes.deletions().iterator(),
                         range -> new AttributeTables.KeyRange(segment.segmentId, range))));
-        PeekingIterator<Row> tombstones = Iterators.peekingIterator(stored.iterateTombstones(deletions));
+        ListMultimap<Long, AttributeRange> deferredRanges = ArrayListMultimap.create();
+        PeekingIterator<Row> tombstones = Iterators.peekingIterator(stored.iterateTombstones(
+                deletions, deletionBudgetBytes, keys -> deferredRanges.put(keys.segmentId(), keys.range())));
         iterateChanges(log).forEachRemaining(segment -> writePuts(segment, tombstones, output));
         tombstones.forEachRemaining(output);
-        iterateChanges(log).forEachRemaining(segment -> writeExpiries(segment, output));
+        PendingDeletions pending = stored.getPendingDeletions();
+        Supplier<Set<Long>> pendingSegmentIds = Suppliers.memoize(pending::listSegmentIds);
+        iterateChanges(log).forEachRemaining(segment -> {
+            writeExpiries(segment, output);
+            List<AttributeRange> newRanges = deferredRanges.get(segment.segmentId);
+            if (!newRanges.isEmpty() || pendingSegmentIds.get().contains(segment.segmentId)) {
+                pending.writeChanges(
+                        segment.segmentId,
+                        newRanges,
+                        Lists.transform(segment.changes.puts(), Attribute::key),
+                        pendingOutput);
+            }
+        });
     }
 
     /** Returns the changes by ascending segment id. It decodes those of one segment at a time. */

@@ -40,9 +40,14 @@ public final class AttributeScanner {
     public List<Attribute> scanDescending(Snapshot snapshot, SegmentState segment, AttributeRange range, int limit) {
         List<Attribute> results = new ArrayList<>();
         long lastIndex = range.lastIndex();
+        // The log deletes the stored rows between this index and lastIndex.
+        long storedLastIndex = lastIndex;
         for (int pageSize = limit; ; pageSize = Math.min(4 * pageSize, Limits.MAX_ATTRIBUTE_PAGE_SIZE)) {
             List<Attribute> stored = readStoredPage(
-                    snapshot, segment, new AttributeRange(range.namespace(), range.firstIndex(), lastIndex), pageSize);
+                    snapshot,
+                    segment,
+                    new AttributeRange(range.namespace(), range.firstIndex(), storedLastIndex),
+                    pageSize);
             long firstIndex = stored.size() < pageSize
                     ? range.firstIndex()
                     : stored.getLast().key().index();
@@ -55,6 +60,8 @@ public final class AttributeScanner {
                 return results;
             }
             lastIndex = firstIndex - 1;
+            Range<Long> deleted = page.absentIndexes.rangeContaining(lastIndex);
+            storedLastIndex = deleted == null ? lastIndex : Math.max(range.firstIndex(), deleted.lowerEndpoint());
         }
     }
 
@@ -89,7 +96,7 @@ public final class AttributeScanner {
     /** Keeps the highest attributes of a range. It receives the changes newest first, so the first one of an index decides. */
     private static final class Page {
         final NavigableMap<Long, Attribute> attributes = new TreeMap<>();
-        private final RangeSet<Long> absentIndexes = TreeRangeSet.create();
+        final RangeSet<Long> absentIndexes = TreeRangeSet.create();
         private final SegmentState segment;
         private final int limit;
         /** The part of the range that can still enter the page. */

@@ -44,6 +44,9 @@ public final class ChangedRows {
         /** Returns how much heap the rows of one page may take. */
         long getMaxPageBytes();
 
+        /** Returns the size of the rows that the range deletions of attributes may read. */
+        long getDeletionBudgetBytes();
+
         /** Reports that no further page follows. */
         void releasePageMemory();
 
@@ -77,7 +80,9 @@ public final class ChangedRows {
         AttributeRows.writeRows(
                 Lists.transform(snapshot.log(), LiveChunk::getHeader),
                 snapshot.tables().getAttributes(),
-                output::putSortedRow);
+                output.getDeletionBudgetBytes(),
+                output::putSortedRow,
+                row -> output.prepareBatch().getChanges().put(row));
         output.finishSortedRows();
     }
 

@@ -119,6 +119,11 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     }
 
     @Override
+    public long getDeletionBudgetBytes() {
+        return tableStore.getSettings().deletionBudgetBytes();
+    }
+
+    @Override
     public void releasePageMemory() {
         maxBatchBytes = reservationBytes / BATCH_DIVISOR_AFTER_PAGES;
     }

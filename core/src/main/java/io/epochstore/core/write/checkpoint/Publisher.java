@@ -60,6 +60,7 @@ public final class Publisher implements AutoCloseable {
         final List<Consumer<Transaction>> transactions = new ArrayList<>();
         final CompletableFuture<Void> durable = new CompletableFuture<>();
         boolean due;
+        boolean hasBacklog;
     }
 
     public Publisher(
@@ -91,6 +92,10 @@ public final class Publisher implements AutoCloseable {
                 publishNow();
             } else if (!closed) {
                 timer.startIfIdle(maxDelay);
+                if (urgency == Urgency.BACKLOG) {
+                    waiting.hasBacklog = true;
+                    startDueWork();
+                }
             }
         });
         return result;
@@ -166,6 +171,7 @@ public final class Publisher implements AutoCloseable {
         if (!merging && tableStore.planMerge(tables).isPresent()) {
             damagePollTimer.startIfIdle(EpochContext.DAMAGE_POLL_INTERVAL);
         }
+        waiting.due |= waiting.hasBacklog && !(merging && tableStore.hasOversizedUnit(tables));
         // While level 0 is full, only the merge that relieves it is published.
         boolean takesBatch =
                 (waiting.due || GarbageSpill.isDue(versions.getCurrent().journal()))

@@ -4,6 +4,7 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.api.Append;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.Attribute;
@@ -15,6 +16,7 @@ import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
@@ -22,6 +24,8 @@ import io.epochstore.core.api.RetainedHeap;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -139,6 +143,125 @@ class AttributeLoadTest {
                             "bug-range-deletions-read-every-level",
                             () -> assertThat(traffic.sumReadBytes("/table/")).isLessThan(storedBytes / 10));
                 });
+    }
+
+    @Test
+    void checkpointOfAnOldEventTimeDoesNotGrowWithTheIndex() {
+        ContainerConfig config = withBlockCache(1 << 20);
+        runScenario(
+                config.withTable(config.table().withDeletionBudgetBytes(256 << 10)),
+                /* seedCount= */ 1,
+                cluster -> {
+                    var traffic = new StoreTraffic(cluster);
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    int appendCount = 200_000;
+                    appendEach(cluster, container, writer, appendCount, index -> createEventTime(1000L + index));
+                    cluster.await(container.checkpointNow());
+                    cluster.sleepMillis(60_000);
+                    appendToAll(cluster, container, List.of(writer), appendCount + 1, createEventTime(0));
+                    Runnable checkLookup = () -> assertThat(
+                                    cluster.await(container.findEventTimeRange(writer.segmentId(), 0, 100_000)))
+                            .isEqualTo(new OffsetRange(0, appendCount + 1));
+                    traffic.resetCounts();
+                    checkLookup.run();
+                    cluster.await(container.checkpointNow());
+                    checkLookup.run();
+                    assertThat(traffic.sumReadBytes("/table/")).isLessThan(1_500_000);
+
+                    cluster.await(container.collectNow());
+                    checkLookup.run();
+                    // The index of starts, one end, and the state.
+                    assertThat(countStoredAttributes(cluster, writer)).isEqualTo(appendCount + 2);
+
+                    // The budget also limits the tombstones that a checkpoint crosses.
+                    appendToAll(cluster, container, List.of(writer), appendCount + 2, createEventTime(1_000_000));
+                    appendToAll(cluster, container, List.of(writer), appendCount + 3, createEventTime(1_000_001));
+                    appendToAll(cluster, container, List.of(writer), appendCount + 4, createEventTime(0));
+                    cluster.await(container.checkpointNow());
+                    assertThat(PendingDeletionTest.listPendingSegmentIds(cluster))
+                            .containsExactly(writer.segmentId());
+                });
+    }
+
+    /** A merge takes all attributes of a segment in a level, and the batches of marking would fill level 0 meanwhile. */
+    @Test
+    void checkpointsDoNotWaitForTheMergesOfALargeDeletion() {
+        GcSettings gc = GcSettings.DEFAULT;
+        runScenario(
+                ContainerConfig.DEFAULT
+                        .withTable(new TableSettings(1024, 2048, 4, 8192, 2))
+                        .withGc(new GcSettings(
+                                gc.interval(),
+                                /* batchSize= */ 40,
+                                gc.maxClockSkew(),
+                                gc.fencedEpochAuditDelays(),
+                                gc.auditRotationInterval())),
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    int appendCount = 40_000;
+                    appendEach(cluster, container, writer, appendCount, index -> createEventTime(1000L + index));
+                    cluster.await(container.checkpointNow());
+                    cluster.sleepMillis(120_000);
+                    cluster.store.setLatencyModel(_ -> ROUND_TRIP);
+                    long maxRoundTripCount = 0;
+                    for (int round = 1; round <= 40; round++) {
+                        appendToAll(cluster, container, List.of(writer), appendCount + round, createEventTime(0));
+                        maxRoundTripCount = Math.max(
+                                maxRoundTripCount,
+                                countRoundTrips(cluster, () -> cluster.await(container.checkpointNow())));
+                        cluster.sleepMillis(7000);
+                    }
+                    assertThat(maxRoundTripCount).isLessThan(30);
+                    cluster.await(container.collectNow());
+                    assertThat(PendingDeletionTest.listPendingSegmentIds(cluster))
+                            .isEmpty();
+                });
+    }
+
+    @Test
+    void backlogOfEventTimesLeavesTheReserveOfLightTenants() {
+        assertThat(isLightTenantAdmitted(new AppendMetadata(AttributeUpdate.NONE)))
+                .isTrue();
+        boolean isAdmitted = isLightTenantAdmitted(createEventTime(0));
+        KnownBug.expectFailure(
+                "bug-attribute-charges-take-light-reserve",
+                () -> assertThat(isAdmitted).isTrue());
+    }
+
+    /** A heavy tenant sends the largest requests of the protocol while no table is written. Like an append stream, it waits for its payloads and 1 KiB for each append. */
+    private static boolean isLightTenantAdmitted(AppendMetadata metadata) {
+        var isAdmitted = new AtomicBoolean(true);
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    List<Writer> writers = createSegments(cluster, container, /* segmentCount= */ 8192);
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/table/");
+                    MemoryBudget budget = cluster.getAppendBudget("a");
+                    long requestBytes = 1025L * writers.size();
+                    for (long sequence = 1;
+                            isAdmitted.get()
+                                    && budget.whenAvailable("heavy", requestBytes)
+                                            .isDone();
+                            sequence++) {
+                        var appends = AppendColumns.copyOf(createAppends(writers, sequence));
+                        IntStream.range(0, writers.size()).forEach(index -> appends.setMetadata(index, metadata));
+                        CompletableFuture<?> result = container.append(appends);
+                        isAdmitted.set(budget.whenAvailable("light", 1025).isDone());
+                        cluster.await(result);
+                    }
+                    release.complete(null);
+                    cluster.await(container.checkpointNow());
+                });
+        return isAdmitted.get();
+    }
+
+    private static List<Append> createAppends(List<Writer> writers, long sequence) {
+        return Lists.transform(writers, writer -> writer.newAppend(sequence, "x"));
     }
 
     @Test
@@ -286,6 +409,31 @@ class AttributeLoadTest {
     }
 
     @Test
+    void timeOfALookupDoesNotGrowWithTheAppendsInTheLiveLog() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    cluster.store.setLatencyModel(_ -> Duration.ZERO);
+                    Writer writer = cluster.createSegment(container, "truck");
+                    long smallLogNanos = measureFastestLookupNanos(cluster, container);
+                    cluster.await(container.checkpointNow());
+                    appendEach(
+                            cluster,
+                            container,
+                            writer,
+                            /* appendCount= */ 20_000,
+                            index -> index % BATCH_SIZE == 0
+                                    ? createExpiringPut(index, AttributeValue.ofLongs())
+                                    : new AppendMetadata(AttributeUpdate.NONE));
+                    long largeLogNanos = measureFastestLookupNanos(cluster, container);
+                    assertThat(countStoredAttributes(cluster, writer)).isZero();
+                    assertThat((double) largeLogNanos / smallLogNanos).isLessThan(10);
+                });
+    }
+
+    @Test
     void liveLogRetainsNoObjectsForTheFewAttributesOfEachSegment() {
         runScenario(
                 ContainerConfig.DEFAULT,
@@ -321,7 +469,7 @@ class AttributeLoadTest {
         return minNanos;
     }
 
-    private static ContainerConfig withBlockCache(long sizeBytes) {
+    static ContainerConfig withBlockCache(long sizeBytes) {
         MemorySettings memory = MemorySettings.DEFAULT;
         return ContainerConfig.DEFAULT.withMemory(new MemorySettings(
                 memory.poolBytes(),
@@ -377,7 +525,7 @@ class AttributeLoadTest {
     private static void appendToAll(
             TestCluster cluster, Container container, List<Writer> writers, long sequence, AppendMetadata metadata) {
         for (List<Writer> batch : Lists.partition(writers, 5 * BATCH_SIZE)) {
-            var appends = AppendColumns.copyOf(Lists.transform(batch, writer -> writer.newAppend(sequence, "x")));
+            var appends = AppendColumns.copyOf(createAppends(batch, sequence));
             IntStream.range(0, batch.size()).forEach(index -> appends.setMetadata(index, metadata));
             assertThat(cluster.await(container.append(appends)).hasFailures()).isFalse();
         }

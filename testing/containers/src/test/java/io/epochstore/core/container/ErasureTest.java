@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
@@ -85,6 +86,29 @@ class ErasureTest {
             cluster.await(first.updateAttributes(
                     writer.segmentId(), new AttributeUpdate(List.of(), List.of(), List.of(put))));
             cluster.await(first.checkpointNow());
+            assertThat(findKeysWith(cluster, indexText)).isNotEmpty();
+
+            erase(cluster, cluster.openContainer("b"), writer);
+
+            assertThat(findKeysWith(cluster, indexText)).isEmpty();
+        });
+    }
+
+    @Test
+    void erasureLeavesNoBoundOfAPendingDeletion() {
+        runScenario(CONFIG.withTable(CONFIG.table().withDeletionBudgetBytes(0)), cluster -> {
+            String indexText = "phone123";
+            long index = Longs.fromByteArray(indexText.getBytes(UTF_8)) ^ Long.MAX_VALUE;
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, NAME);
+            var put = new AttributeUpdate.Put(new AttributeKey(1, index + 1), AttributeValue.wrap(new byte[1]));
+            // The checkpoint of the put ends with the lower part of the deletion.
+            for (AttributeUpdate update : List.of(
+                    new AttributeUpdate(List.of(), List.of(new AttributeRange(1, index, index + 2)), List.of()),
+                    AttributeUpdate.ofPuts(List.of(put)))) {
+                cluster.await(first.updateAttributes(writer.segmentId(), update));
+                cluster.await(first.checkpointNow());
+            }
             assertThat(findKeysWith(cluster, indexText)).isNotEmpty();
 
             erase(cluster, cluster.openContainer("b"), writer);

@@ -17,6 +17,8 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.RuleStore;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.maintenance.job.PassPermits;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -144,6 +147,73 @@ class TableOutageIsolationTest {
                     release.complete(null);
                     listings.add(healthyListing);
                     assertThat(Lists.transform(listings, cluster::await)).containsOnly(holds);
+                });
+    }
+
+    @Test
+    void jobRunsInOtherContainersWhileItHangsInMany() {
+        runScenario(
+                CONFIG,
+                /* seedCount= */ 1,
+                cluster -> {
+                    int stalledCount = 2 * PassPermits.MAX_PASSES_PER_JOB;
+                    cluster.containerCount = stalledCount + 1;
+                    LimitHeapTest.openContainers(cluster, "a");
+                    LimitHeapTest.openContainers(cluster, "b");
+                    String healthyPrefix = "c" + stalledCount + "/";
+                    var healthyListingCount = new AtomicInteger();
+                    var release = new CompletableFuture<Void>();
+                    cluster.injectFault(
+                            request -> {
+                                boolean isListing = request.operation() == StoreRequest.Operation.LIST
+                                        && request.clientName().equals("b");
+                                boolean isHealthy = request.key().startsWith(healthyPrefix);
+                                healthyListingCount.addAndGet(isListing && isHealthy ? 1 : 0);
+                                return isListing && !isHealthy;
+                            },
+                            new StoreFault.Hold(release));
+                    // The first audit of each container is due after 40 s, and the next after 5 minutes.
+                    cluster.sleepMillis(60_000);
+                    healthyListingCount.set(0);
+                    cluster.sleepMillis(360_000);
+
+                    KnownBug.expectFailure(
+                            "bug-stalled-passes-stop-job",
+                            () -> assertThat(healthyListingCount).hasPositiveValue());
+                    release.complete(null);
+                    cluster.sleepMillis(60_000);
+                    assertThat(healthyListingCount).hasPositiveValue();
+                });
+    }
+
+    @Test
+    void appendDoesNotWaitForTheTableReadOfAnotherSegmentsResend() {
+        runScenario(
+                AttributeLoadTest.withBlockCache(0),
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer resender = cluster.createSegment(container, "truck");
+                    Writer other = cluster.createSegment(container, "bus");
+                    cluster.append(container, resender.newAppend(1, "x"));
+                    cluster.await(container.checkpointNow());
+                    var release = new CompletableFuture<Void>();
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ
+                                    && request.key().contains("table/"),
+                            new StoreFault.Hold(release));
+                    cluster.append(container, other.newAppend(1, "x"));
+
+                    CompletableFuture<Long> resend = cluster.startAppend(container, resender.newAppend(1, "x"));
+                    CompletableFuture<Long> append = cluster.startAppend(container, other.newAppend(2, "x"));
+                    cluster.sleepMillis(3000);
+
+                    KnownBug.expectFailure(
+                            "bug-table-read-delays-queued-appends",
+                            () -> assertThat(append).isDone());
+                    release.complete(null);
+                    assertThat(cluster.await(resend)).isZero();
+                    assertThat(cluster.await(append)).isEqualTo(1);
                 });
     }
 

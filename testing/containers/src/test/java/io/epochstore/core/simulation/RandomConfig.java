@@ -50,12 +50,12 @@ final class RandomConfig {
                         choices.drawMagnitude(300, 10_000),
                         choices.drawMagnitude(1, 4),
                         deriveInlineSettings(targetChunkBytes)),
-                new TableSettings(
+                deriveDeletionBudget(new TableSettings(
                         choices.drawMagnitude(64, 512),
                         choices.drawMagnitude(512, 4096),
                         choices.drawMagnitude(2, 4),
                         choices.drawMagnitude(512, 4096),
-                        choices.drawMagnitude(2, 4)),
+                        choices.drawMagnitude(2, 4))),
                 new ReadSettings(
                         choices.drawMagnitude(1000, 16_000),
                         choices.drawMagnitude(16_000, 100_000),
@@ -100,5 +100,11 @@ final class RandomConfig {
                 targetChunkBytes % 2 == 0 ? new DefectiveCompressor() : SegmentChunkSettings.DEFAULT.compressor(),
                 Math.clamp(targetChunkBytes / 32, 200, 4000),
                 StorageClass.STANDARD);
+    }
+
+    /** Makes most runs defer the deletion of a few attributes. */
+    private static TableSettings deriveDeletionBudget(TableSettings settings) {
+        return settings.withDeletionBudgetBytes(
+                List.of(0L, 200L, 500L, settings.deletionBudgetBytes()).get(settings.chunkSizeBytes() % 4));
     }
 }
