@@ -13,6 +13,6 @@
 These are single runs with `s3-standard`, on five cores that also ran the store, the clients and other work. The remaining wait misses the target of 1 s, and was not traced.
 
 - **Rejected.** A queue for each kind of request needs an estimate of its heap before it is parsed. A fixed reserve for small holders can be filled by holders just below its threshold.
-- **Limit.** A request that needs more than 40 KB still competes with the large ones, and its refusal closes its Kafka connection.
+- **Open.** A request that needs more than 40 KB still competes with the large ones, and its refusal closes its Kafka connection. `CallMemoryTest.workOfManyLargeRequestsDoesNotExcludeAMediumOne` is an expected failure.
 - **Tests.** `CallMemoryTest.workOfManyLargeRequestsDoesNotExcludeASmallOne`. `QueryLimiterTest.queriesOfAllTenantsFitTheNodeLimit` asserted that an idle fifth tenant is refused.
   It now asserts that for one of the four tenants, and the exact limit for light ones.

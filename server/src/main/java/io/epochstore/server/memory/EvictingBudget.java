@@ -109,7 +109,8 @@ public final class EvictingBudget {
         long capacityBytes = memory.getCapacityBytes();
         boolean isSmallHolder = memory.getUsedBytes() + bytes + SMALL_ACCOUNT_DIVISOR * holderBytes
                 <= capacityBytes - capacityBytes / RESERVE_DIVISOR / 2;
-        boolean charged = isSmallHolder || unevictableBytes.get() + bytes <= capacityBytes / RESERVE_DIVISOR
+        boolean fitsReserve = unevictableBytes.get() + bytes <= capacityBytes / RESERVE_DIVISOR;
+        boolean charged = (isSmallHolder || fitsReserve)
                 ? memory.tryAcquire(tenant, bytes, Urgency.BULK)
                 : memory.getUsedBytes() + bytes <= capacityBytes * 4 / 5
                         && memory.tryAcquire(tenant, bytes, Urgency.SPECULATIVE);

@@ -36,7 +36,7 @@ class HandshakeSchedulerTest {
         for (int index = 0; index < 10; index++) {
             startHandshake("127.0.0.1");
         }
-        channels.forEach(EmbeddedChannel::close);
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
         startHandshake("127.0.0.2");
 
         runAllSteps();

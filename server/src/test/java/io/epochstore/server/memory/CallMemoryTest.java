@@ -2,6 +2,7 @@ package io.epochstore.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,11 +45,8 @@ class CallMemoryTest {
     }
 
     /** A request is charged in steps as it is parsed and fans out, and keeps what it has while it waits for the store. */
-    @ParameterizedTest
-    @ValueSource(ints = {32 << 10, 256 << 10, 4 << 20})
-    void workOfManyLargeRequestsDoesNotExcludeASmallOne(int requestBytes) {
+    private void fillBudgetWithWork(int requestBytes) {
         int stepBytes = 8 << 10;
-        CallMemory light = openCall("light");
         int chargedBytes;
         do {
             CallMemory heavy = openCall("heavy");
@@ -57,10 +55,29 @@ class CallMemoryTest {
                 chargedBytes += stepBytes;
             }
         } while (chargedBytes == requestBytes);
+    }
+
+    @Test
+    void workOfManyLargeRequestsDoesNotExcludeAMediumOne() {
+        CallMemory medium = openCall("medium");
+        fillBudgetWithWork(4 << 20);
+
+        boolean isCharged = medium.tryChargeWork(128 << 10);
+
+        KnownBug.expectFailure(
+                "bug-large-requests-exclude-small-ones",
+                () -> assertThat(isCharged).isTrue());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32 << 10, 256 << 10, 4 << 20})
+    void workOfManyLargeRequestsDoesNotExcludeASmallOne(int requestBytes) {
+        CallMemory light = openCall("light");
+        fillBudgetWithWork(requestBytes);
 
         for (int index = 0; index < 100; index++) {
-            assertThat(light.tryChargeWork(2 * stepBytes)).isTrue();
-            light.releaseWork(2 * stepBytes);
+            assertThat(light.tryChargeWork(16 << 10)).isTrue();
+            light.releaseWork(16 << 10);
         }
         assertThat(evictedNames).isEmpty();
     }
