@@ -31,5 +31,5 @@ The minimum is two writes in a row, the assignment and the revocation, which is 
 - **Cost.** An idle node keeps a second session, with a ping every 2 s. A controller whose writes hang while its reads succeed resigns after 6 s instead of 1.8 s.
 - **The simulation** kept delaying all of a session's responses behind its writes, as with one connection. Its two tests then failed for 11 of 48 seeds, and passed only with their own three.
   It now delays only the transaction's response, and they pass for all 48. The earlier model still describes a standalone server.
-- **Remains.** A standalone server queues reads behind every sync, so they stay slow there. With that model and syncs of 2.5 and 3.5 s, 11 of 48 simulated runs repeat a failover or are not final after 20 s, against 14 before.
+- **Remains.** [A standalone server](bug-slow-standalone-zookeeper-delays-failover.md) queues reads behind every sync, so they stay slow there. With that model and syncs of 2.5 and 3.5 s, 11 of 48 simulated runs repeat a failover or are not final after 20 s, against 14 before.
 - **Tests.** In `TransactionConnectionTest`: `pendingWritesDelayNoRead`, `writesThatBreakTheirConnectionLeaveTheSessionConnected` and `memberIsNotStaleWhileItsFirstWriteOfTheAssignmentIsPending`.

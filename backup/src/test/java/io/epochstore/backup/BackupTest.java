@@ -326,6 +326,20 @@ class BackupTest {
     }
 
     @Test
+    void pruneKeepsOnlyTheLastBackupBeforeADamagedChunk() {
+        runScenario(fixture -> {
+            fixture.cluster.createBackup();
+            fixture.cluster.createBackup();
+            fixture.appendChunks(3);
+            fixture.findSegmentChunk("source0")[7] ^= 1;
+            assertThat(fixture.cluster.createBackup().damagedChunkCount()).isOne();
+            assertThat(fixture.cluster.createBackup().damagedChunkCount()).isOne();
+
+            assertThat(fixture.site.pruneUnprotectedBackups()).isEqualTo(Map.of(2L, PruneGuard.Reason.DAMAGE));
+        });
+    }
+
+    @Test
     void damagedChunkIsReportedSalvagedAndCopiedOnceItIsIntact() {
         runScenario(fixture -> {
             fixture.appendChunks(3);

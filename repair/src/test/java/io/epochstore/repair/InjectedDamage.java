@@ -46,9 +46,10 @@ record InjectedDamage(
     static InjectedDamage inject(RepairCluster cluster, String keyText, Kind kind) {
         ChunkKey key = ChunkKey.parse(keyText).orElseThrow();
         byte[] bytes = requireNonNull(cluster.getObjects().get(keyText)).clone();
+        int offsetBound = key instanceof TableKey ? TableFixture.computeSizeWithoutRedundancy(bytes) : bytes.length;
         int index = switch (kind) {
             case DELETE, FLIP_FIRST_BYTE -> 0;
-            case FLIP_RANDOM_BYTE -> cluster.simulation.newRandom().nextInt(bytes.length);
+            case FLIP_RANDOM_BYTE -> cluster.simulation.newRandom().nextInt(offsetBound);
             case FLIP_LAST_BYTE -> bytes.length - 1;
         };
         var decoder = new ObjectDecoder(

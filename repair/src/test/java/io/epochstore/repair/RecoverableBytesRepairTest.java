@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
@@ -83,6 +84,13 @@ class RecoverableBytesRepairTest {
             fixture.owner.process().kill();
             assertThat(cluster.getObjects().remove(lostKey.format())).isNotNull();
             cluster.runRepair(List.of(lostKey));
+            fixture.replaceOwner();
+            cluster.sleepMillis(2 * period.toMillis());
+
+            assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 0, 3)))
+                    .asString()
+                    .isEqualTo("aaa");
+
             fixture.commitDecision(
                     new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
             cluster.sleepMillis(2 * period.toMillis());
@@ -203,11 +211,12 @@ class RecoverableBytesRepairTest {
                     .isEmpty();
             assertThat(cluster.await(fixture.owner.container().listSegments("", "", 1)))
                     .isEmpty();
+            var lostOrigin = new Attribute(new AttributeKey(-4, 0), AttributeValue.ofLongs(0), Attribute.NEVER_EXPIRES);
             assertThat(cluster.await(fixture.owner
                             .container()
                             .getRemovals()
                             .exportAttributes(fixture.segmentId, 0, Optional.empty())))
-                    .isEmpty();
+                    .containsExactly(lostOrigin);
         });
     }
 

@@ -448,9 +448,12 @@ class StoreIdentityTest {
         try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
             cluster.startNode("other", snapshot, ensemble);
             assertThat(awaitAdmissionOrConflict("other")).isFalse();
-            cluster.getNode("other").close();
+            // The cause depends on whether the original has begun a generation since the snapshot.
+            awaitConflict("other", "through its node node-0", "is older than its added bucket 1");
 
             appendText("node-0", "C");
+            assertThat(readText("node-0")).isEqualTo("ABC");
+            cluster.getNode("other").close();
             awaitLaterGeneration(snapshot);
             cluster.getNode("node-0").close();
             Set<String> expectedKeys =
@@ -873,23 +876,30 @@ class StoreIdentityTest {
         return node.awaitAdmission(Duration.ZERO);
     }
 
-    private void awaitConflict(String nodeId, String expectedText) {
-        waitUntil(
-                nodeId + " reports a conflict",
-                () -> callNode(nodeId, client -> client.getAdmin().getTopology())
-                        .getStoreConflict()
-                        .contains(expectedText));
+    /** Waits for a conflict that contains one of {@code expectedTexts}. */
+    private void awaitConflict(String nodeId, String... expectedTexts) {
+        waitUntil(nodeId + " reports a conflict", () -> {
+            String conflict =
+                    callNode(nodeId, client -> client.getAdmin().getTopology()).getStoreConflict();
+            return Stream.of(expectedTexts).anyMatch(conflict::contains);
+        });
     }
 
     /** Continues with the segment's new id, which the error for its previous one states. */
     private void acceptRestore(String nodeId) {
+        waitUntil(nodeId + " confirms the acceptance", () -> tryAcceptRestore(nodeId));
+        findNewSegmentId(nodeId);
+    }
+
+    /** Returns false if the outcome is unknown. On a busy machine, the client drops a node whose heartbeat is late. */
+    private boolean tryAcceptRestore(String nodeId) {
         try {
             callNode(nodeId, client -> client.getAdmin().acceptRestore());
+            return true;
         } catch (CompletionException failure) {
-            // On a busy machine, the client drops a node whose heartbeat is late. The new segment id shows the outcome.
             assertThat(failure).hasCauseInstanceOf(OutcomeUnknownException.class);
+            return false;
         }
-        findNewSegmentId(nodeId);
     }
 
     private void findNewSegmentId(String nodeId) {

@@ -101,11 +101,13 @@ class RepositoryFormatTest {
 
             sources.confirmCandidate(sources.addCandidate("s3://c"));
 
-            String envelope = "[0-9a-f]{52}0a736f75726365732f56";
+            String clusterId = "00000000000000010000000000000002";
             assertThat(HexFormat.of().formatHex(bucket.getObjects().get("sources/V2")))
-                    .matches(envelope + "32" + "0673333a2f2f63" + "0100" + "[0-9a-f]{8}");
+                    .isEqualTo("45505354000000320110" + clusterId + "0a736f75726365732f5632" + "0673333a2f2f630100"
+                            + "af7ee683");
             assertThat(HexFormat.of().formatHex(bucket.getObjects().get("sources/V3")))
-                    .matches(envelope + "33" + "0673333a2f2f63" + "[0-9a-f]{8}");
+                    .isEqualTo("45505354000000300110" + clusterId + "0a736f75726365732f5633" + "0673333a2f2f63"
+                            + "27bd8bdf");
         });
     }
 

@@ -190,20 +190,21 @@ class CoordinatorTest {
 
     @Test
     void pollRequestsHeartbeatAndReturnsPreviousOne() throws Exception {
-        try (Coordinator coordinator = startCoordinator(1, new RetentionPause(false, 0))) {
+        try (Coordinator coordinator = startCoordinator(1, new RetentionPause(false, 0));
+                CuratorSession session = connectSession(ZooKeeperSecurity.NONE)) {
             Member self =
                     coordinator.getView().registrations().values().iterator().next();
+            var znodes = new ClusterZnodes(session, new Random(1), "cluster", self, () -> {}, () -> {});
             var requests = new Semaphore(0);
             coordinator.setHeartbeatRequestListener(requests::release);
 
             for (long sequence = 0; sequence < 3; sequence++) {
                 // The previous heartbeat is written in the background.
-                long polledSequence;
-                do {
-                    polledSequence =
-                            coordinator.pollHeartbeat(self).join().orElseThrow().getSequence();
-                } while (polledSequence < sequence);
-                assertThat(polledSequence).isEqualTo(sequence);
+                while (znodes.readHeartbeat(self).orElseThrow().getSequence() < sequence) {
+                    Thread.sleep(Duration.ofMillis(10));
+                }
+                assertThat(coordinator.pollHeartbeat(self).join().orElseThrow().getSequence())
+                        .isEqualTo(sequence);
                 requests.acquire();
                 coordinator.relayHeartbeat(
                         Heartbeat.newBuilder().setSequence(sequence + 1).build());

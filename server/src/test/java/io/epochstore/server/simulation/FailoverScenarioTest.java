@@ -33,6 +33,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,8 +88,8 @@ class FailoverScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void crashWithSlowZooKeeperWritesCausesOneFailover(long seed) {
-        assertThat(runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500)).getEvents(Failover.class))
-                .hasSize(1);
+        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500), /* isStandalone= */ false)
+                .assertRecovered(1);
     }
 
     @ParameterizedTest
@@ -133,27 +134,63 @@ class FailoverScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void takeoverThatWaitsForSlowZooKeeperWritesIsNoStall(long seed) {
-        assertThat(runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500)).getEvents(Failover.class))
-                .hasSizeLessThanOrEqualTo(2);
+        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500), /* isStandalone= */ false)
+                .assertRecovered(2);
     }
 
-    /** Asserts that the assignment is final 20 s after the crash. */
-    private static History runCrashWithSlowZooKeeper(long seed, Duration syncDelay) {
-        return ClusterSimulation.runScript(seed, 3, run -> {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void crashWithSlowStandaloneZooKeeperCausesOneFailover(long seed) {
+        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500), /* isStandalone= */ true)
+                .assertRecovered(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void takeoverThatWaitsForSlowStandaloneZooKeeperIsNoStall(long seed) {
+        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500), /* isStandalone= */ true)
+                .assertRecovered(2);
+    }
+
+    /** Runs several seeds, since the failing ones vary with the control plane's timing. The invariants must hold in all. */
+    @Test
+    void everyCrashWithSlowStandaloneZooKeeperIsRecoveredInTime() {
+        List<CrashOutcome> outcomes = LongStream.range(0, 12)
+                .mapToObj(seed -> runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500), /* isStandalone= */ true))
+                .toList();
+
+        KnownBug.expectFailure(
+                "bug-slow-standalone-zookeeper-delays-failover",
+                () -> outcomes.forEach(outcome -> outcome.assertRecovered(2)));
+    }
+
+    /** {@code recovered} is the assignment 20 s after a crash, and {@code last} the one after 60 s. */
+    private record CrashOutcome(Assignment recovered, Assignment last, List<Failover> failovers) {
+        void assertRecovered(int maxFailoverCount) {
+            assertThat(recovered.getContainersList()).allMatch(ContainerEntry::getServing);
+            assertThat(last.getWriteCount()).isEqualTo(recovered.getWriteCount());
+            assertThat(failovers).hasSizeBetween(1, maxFailoverCount);
+        }
+    }
+
+    private static CrashOutcome runCrashWithSlowZooKeeper(long seed, Duration syncDelay, boolean isStandalone) {
+        List<Assignment> assignments = new ArrayList<>();
+        History history = ClusterSimulation.runScript(seed, 3, run -> {
             SimulatedCluster cluster = run.getCluster();
+            cluster.getZooKeeper().setStandalone(isStandalone);
             cluster.getZooKeeper().setSyncDelay(syncDelay);
             run.getScheduler().sleep(Duration.ofSeconds(10));
             Cancellable crash = run.crashNode(run.getFirstSegmentOwner());
             run.getScheduler().sleep(Duration.ofSeconds(20));
-            Assignment recovered = cluster.getAssignments().getAssignment();
+            assignments.add(cluster.getAssignments().getAssignment());
 
             run.getScheduler().sleep(Duration.ofSeconds(40));
 
-            assertThat(recovered.getContainersList()).allMatch(ContainerEntry::getServing);
-            assertThat(cluster.getAssignments().getAssignment().getWriteCount()).isEqualTo(recovered.getWriteCount());
+            assignments.add(cluster.getAssignments().getAssignment());
             cluster.getZooKeeper().setSyncDelay(Duration.ZERO);
             crash.cancel();
         });
+        return new CrashOutcome(assignments.getFirst(), assignments.getLast(), history.getEvents(Failover.class));
     }
 
     @ParameterizedTest

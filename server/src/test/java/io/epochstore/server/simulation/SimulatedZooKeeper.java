@@ -51,6 +51,7 @@ final class SimulatedZooKeeper {
     private @Nullable Endpoint endpoint;
     private boolean writeResponsesLost;
     private Duration syncDelay = Duration.ZERO;
+    private boolean standalone;
 
     record StoredZnode(Znode content, long ephemeralOwner) {}
 
@@ -80,13 +81,22 @@ final class SimulatedZooKeeper {
         return writeResponsesLost;
     }
 
-    /** Delays the response to each update of znodes, and thus the later responses of its session. */
+    /** Delays the response to each update of znodes. See also {@link #setStandalone}. */
     void setSyncDelay(Duration delay) {
         syncDelay = delay;
     }
 
     Duration getSyncDelay() {
         return syncDelay;
+    }
+
+    /** If {@code standalone}, each sync also delays the later responses of its session, as it does on a single connection. */
+    void setStandalone(boolean standalone) {
+        this.standalone = standalone;
+    }
+
+    boolean isStandalone() {
+        return standalone;
     }
 
     void startServer(Snapshot snapshot) {

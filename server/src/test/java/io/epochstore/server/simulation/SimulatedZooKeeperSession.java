@@ -46,6 +46,9 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
     private Cancellable abandonTimer = () -> {};
     private boolean closed;
 
+    /** Completes when the server has sent all earlier responses. */
+    private CompletableFuture<?> earlierResponses = CompletableFuture.allOf();
+
     /** Runs on the server. */
     private interface Request<T> {
         T execute(Connection connection) throws KeeperException;
@@ -111,10 +114,13 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
                 connection.getServerSocket().close();
             }
             server.setData(updates);
+            if (server.isStandalone()) {
+                delayResponses(server.getSyncDelay());
+            }
             return true;
         });
-        // A transaction has its own connection, so its sync delays no other response.
-        if (server.getSyncDelay().isPositive()) {
+        // In an ensemble, a transaction has its own connection, so its sync delays no other response.
+        if (!server.isStandalone() && server.getSyncDelay().isPositive()) {
             endpoint.getScheduler().sleep(server.getSyncDelay());
         }
     }
@@ -241,13 +247,22 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
         }
     }
 
+    private void delayResponses(Duration delay) {
+        if (delay.isPositive()) {
+            var sync = new CompletableFuture<Boolean>();
+            network.schedule(delay, () -> sync.complete(true));
+            earlierResponses = CompletableFuture.allOf(earlierResponses, sync);
+        }
+    }
+
     private void sendResponse(Connection connection, Runnable completion) {
         long zxid = server.getZxid();
-        connection.getServerSocket().send(() -> {
-            lastSeenZxid = zxid;
-            restartIdleTimer(connection);
-            completion.run();
-        });
+        earlierResponses =
+                earlierResponses.thenRun(() -> connection.getServerSocket().send(() -> {
+                    lastSeenZxid = zxid;
+                    restartIdleTimer(connection);
+                    completion.run();
+                }));
     }
 
     /** Sends a notification to the client, in order with its responses. */

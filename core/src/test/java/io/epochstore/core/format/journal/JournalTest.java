@@ -180,6 +180,26 @@ class JournalTest {
     }
 
     @Test
+    void recordRepeatsOnlyTheNewEditsOfThePreviousRecord() {
+        var simulation = new Simulation(1);
+        var objects = new SimulatedObjectStore(simulation);
+        simulation.run(environment -> {
+            var store =
+                    new ContainerStore(objects.connect("owner", environment, new TrackingAllocator()), CLUSTER_ID, 0);
+            var writer = new JournalWriter(store, environment, INITIAL);
+            for (JournalEdit edit : List.of(new AddIntent(PACK), new AbandonIntent(PACK))) {
+                environment.scheduler().await(writer.submit(List.of(edit)));
+            }
+            JournalState state = environment.scheduler().await(writer.submit(List.of()));
+
+            var last = (Slot.Written<JournalRecord>) JournalRecord.readSlot(store, state.getJournalKey(state.offset()));
+
+            assertThat(((JournalRecord.Delta) last.content()).findPreviousEdits())
+                    .contains(List.of(new AbandonIntent(PACK)));
+        });
+    }
+
+    @Test
     void recordIsWrittenBesideItsMarkerAndCommitsAfterIt() {
         var simulation = new Simulation(1);
         var objects = new SimulatedObjectStore(simulation);

@@ -63,13 +63,19 @@ public final class TableFixture {
         return Bytes.indexOf(chunk, Ints.toByteArray(Envelope.MAGIC));
     }
 
+    /** Returns the size of the blocks and the first index of the intact table {@code chunk}. */
+    public static int computeSizeWithoutRedundancy(byte[] chunk) {
+        int dataSize = computeDataSize(chunk);
+        return dataSize + ByteBuffer.wrap(chunk).getInt(dataSize + Integer.BYTES);
+    }
+
     /**
      * Damages the intact table {@code chunk} irrecoverably. An {@code offset} in a block flips a bit there, and the bit of the
      * parity that would restore it. A later one flips a bit in both copies of the index.
      */
     public static void corruptBeyondParity(byte[] chunk, int offset) {
         int dataSize = computeDataSize(chunk);
-        int footerSize = ByteBuffer.wrap(chunk).getInt(dataSize + Integer.BYTES);
+        int footerSize = computeSizeWithoutRedundancy(chunk) - dataSize;
         int paritySize = chunk.length - dataSize - 2 * footerSize;
         if (offset < dataSize) {
             chunk[offset] ^= 1;

@@ -79,8 +79,11 @@ class HeapBoundsTest {
 
                     assertThat(cluster.findKeys("/table/"))
                             .map(key -> cluster.getObjects().get(key))
-                            .allSatisfy(chunk -> assertThat(TableFixture.computeDataSize(chunk))
-                                    .isLessThan(TABLE_WRITE_BYTES / 30));
+                            .allSatisfy(chunk -> {
+                                assertThat(TableFixture.computeSizeWithoutRedundancy(chunk))
+                                        .isLessThan(TABLE_WRITE_BYTES / 30);
+                                assertThat(chunk).hasSizeLessThan(2 * TABLE_WRITE_BYTES / 30);
+                            });
                     assertThat(cluster.await(cluster.openContainer("b").append(appends, () -> {})))
                             .hasOnlyElementsOfType(Outcome.Success.class)
                             .isEqualTo(offsets);

@@ -58,6 +58,10 @@ final class PrefixesSkipNothing implements Invariant {
                 default -> {}
             }
         }
+        require(
+                !isCollected || offset == REMOVED,
+                "no removal follows the discovery without a name: %s",
+                segment.getEvents(PrefixDiscovered.class));
     }
 
     /** Returns the consumer's next offset after {@code reported}. */
