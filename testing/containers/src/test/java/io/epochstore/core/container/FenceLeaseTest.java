@@ -14,6 +14,7 @@ import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -77,8 +78,10 @@ class FenceLeaseTest {
 
             // Without peers, the next epoch is probed too.
             witness.setMemberCount(0);
+            readCount.set(0);
             assertThat(measureAppends(cluster, owner, writer, 1 + 2 * APPEND_COUNT))
                     .isBetween(Duration.ofMillis(200), Duration.ofMillis(210));
+            assertThat(readCount.get()).isBetween(3 * APPEND_COUNT, 3 * APPEND_COUNT + 15);
         });
     }
 
@@ -131,22 +134,29 @@ class FenceLeaseTest {
         });
     }
 
-    @Test
-    void repairWaitsForTheLeaseBeforeItEndsTheHistory() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void claimWithoutARevocationWaitsForTheTimeOfTheBucket(boolean isRepair) {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 0);
             cluster.useWitness();
             cluster.openContainer("owner");
-            List<Duration> times = new ArrayList<>();
+            Map<String, Duration> firstTimesByKey = new LinkedHashMap<>();
             cluster.store.addObserver(request -> {
                 if (request.operation() == StoreRequest.Operation.CREATE
                         && request.key().matches(".*/(E1/fence/O1|epoch/E2).*")) {
-                    times.add(cluster.simulation.getElapsedTime());
+                    firstTimesByKey.putIfAbsent(request.key(), cluster.simulation.getElapsedTime());
                 }
             });
 
-            cluster.interruptRepair(buckets);
+            if (isRepair) {
+                cluster.interruptRepair(buckets);
+            } else {
+                cluster.useWitness().refuseWrites();
+                cluster.openContainer("next").close();
+            }
 
+            List<Duration> times = List.copyOf(firstTimesByKey.values());
             assertThat(times).hasSize(2);
             assertThat(times.getLast().minus(times.getFirst())).isGreaterThan(Duration.ofMillis(2050));
         });
