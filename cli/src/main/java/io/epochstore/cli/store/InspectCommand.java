@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClockRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.GenerationRecords;
 import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.ImportRecords;
 import io.epochstore.core.format.layout.OwnerRecords;
@@ -66,6 +67,13 @@ public final class InspectCommand implements Runnable {
                                     source.stores().getRetryingBuckets().getFirst(),
                                     source.cluster().clusterId())
                             .readRecord(key)
+                            .orElseThrow(this::createNotFoundError));
+                case String key
+                when key.startsWith(GenerationRecords.KEY_PREFIX) ->
+                    printContent(GenerationRecords.readRecord(
+                                    source.stores().getRetryingBuckets().getFirst(),
+                                    source.cluster().clusterId(),
+                                    key)
                             .orElseThrow(this::createNotFoundError));
                 case String key
                 when key.startsWith(EnsembleRecords.KEY_PREFIX) ->

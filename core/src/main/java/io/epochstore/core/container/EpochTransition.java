@@ -224,7 +224,7 @@ final class EpochTransition {
         var position = new TakeoverHint(version.epoch(), version.offset() + 1, 0, takeover.getAttemptId());
         if (tasks.await(scope.getWitness().recordPosition(position)) == WitnessResult.UNAVAILABLE
                 || SuccessorProbe.mayBeRepaired(scope.getStore(), version, scope.getWitness())) {
-            SuccessorProbe.throwIfSuperseded(scope.getStore(), tasks, version.epoch());
+            SuccessorProbe.throwIfSuperseded(scope.getStore(), tasks, version.epoch(), scope.getWitness());
         }
     }
 

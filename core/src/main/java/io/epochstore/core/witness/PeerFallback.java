@@ -32,6 +32,8 @@ final class PeerFallback {
     private final Lock lock;
     private final Set<OwnedPosition> unsent = new LinkedHashSet<>();
     private boolean roundRunning;
+    private boolean majorityRoundRunning;
+    private boolean majorityRoundStartedSinceTick;
     private boolean awaitsRetryTick;
     private boolean closed;
     private int roundTickCount;
@@ -57,6 +59,7 @@ final class PeerFallback {
 
     void onTick() {
         awaitsRetryTick = false;
+        majorityRoundStartedSinceTick = false;
         if (!outage.hasFailed()) {
             lacksQuorum = false;
             unsent.clear();
@@ -68,6 +71,7 @@ final class PeerFallback {
     /** Sends the positions of {@code candidates} that commits wait for. The outage must permit a fallback. */
     void releaseWaiters(Iterable<OwnedPosition> candidates, List<Runnable> completions) {
         boolean hasPeers = quorum.hasPeers();
+        List<OwnedPosition> unconfirmed = new ArrayList<>();
         for (OwnedPosition owned : candidates) {
             if (!owned.hasWaiters()) {
                 continue;
@@ -78,9 +82,39 @@ final class PeerFallback {
             // A container that was taken over during a pause must not outlast the members that know of it.
             if (!hasPeers || (lacksQuorum && owned.isConfirmedAfter(outage.getPauseCount()))) {
                 releasedCount += owned.releaseWaiters(owned.getRequestSerial(), WitnessResult.UNAVAILABLE, completions);
+            } else if (lacksQuorum) {
+                unconfirmed.add(owned);
             }
         }
         startRound(completions);
+        confirmByMajority(unconfirmed, completions);
+    }
+
+    /** The group cannot change during an outage, so the failure of two of its members would otherwise stop every node that pauses. */
+    private void confirmByMajority(List<OwnedPosition> positions, List<Runnable> completions) {
+        if (positions.isEmpty()
+                || majorityRoundRunning
+                || majorityRoundStartedSinceTick
+                || !quorum.hasPeersOutsideGroup()) {
+            return;
+        }
+        List<SentPosition> round = createRound(positions);
+        if (round.isEmpty()) {
+            return;
+        }
+        majorityRoundRunning = true;
+        majorityRoundStartedSinceTick = true;
+        long pauseCount = outage.getPauseCount();
+        Consumer<Boolean> endMajorityRound = hasMajority -> lock.runLocked(_ -> {
+            majorityRoundRunning = false;
+            if (hasMajority) {
+                round.forEach(sent -> sent.owned().recordConfirmation(pauseCount));
+            }
+        });
+        completions.add(() -> Futures.addCallback(
+                sendRound(round, /* asksAllPeers= */ true),
+                endMajorityRound::accept,
+                _ -> endMajorityRound.accept(false)));
     }
 
     /**
@@ -90,7 +124,10 @@ final class PeerFallback {
      */
     void verifyClaims(Collection<OwnedPosition> positions, Runnable onCompletion, List<Runnable> completions) {
         List<SentPosition> round = createRound(positions);
-        completions.add(round.isEmpty() ? onCompletion : () -> Futures.addListener(sendRound(round), onCompletion));
+        completions.add(
+                round.isEmpty()
+                        ? onCompletion
+                        : () -> Futures.addListener(sendRound(round, /* asksAllPeers= */ false), onCompletion));
     }
 
     private void startRound(List<Runnable> completions) {
@@ -106,7 +143,7 @@ final class PeerFallback {
         roundTickCount = 0;
         long pauseCount = outage.getPauseCount();
         completions.add(() -> Futures.addCallback(
-                sendRound(round),
+                sendRound(round, /* asksAllPeers= */ false),
                 hasQuorum -> lock.runLocked(next -> endRound(round, pauseCount, hasQuorum, next)),
                 _ -> lock.runLocked(next -> endRound(round, pauseCount, /* hasQuorum= */ false, next))));
     }
@@ -123,13 +160,15 @@ final class PeerFallback {
         return round;
     }
 
-    private CompletableFuture<Boolean> sendRound(List<SentPosition> round) {
+    private CompletableFuture<Boolean> sendRound(List<SentPosition> round, boolean asksAllPeers) {
         Map<Integer, WitnessRecord> records = new HashMap<>();
         round.forEach(sent -> records.put(sent.owned().getContainerId(), sent.requested()));
-        return quorum.sendPositions(
-                round.getFirst().requested().restoreCount(),
-                records,
-                response -> lock.runLocked(completions -> rejectClaims(round, response, completions)));
+        long restoreCount = round.getFirst().requested().restoreCount();
+        Consumer<Map<Integer, WitnessRecord>> onResponse =
+                response -> lock.runLocked(completions -> rejectClaims(round, response, completions));
+        return asksAllPeers
+                ? quorum.sendToMajority(restoreCount, records, onResponse)
+                : quorum.sendPositions(restoreCount, records, onResponse);
     }
 
     private static void rejectClaims(

@@ -35,6 +35,18 @@ record PeerQuorum(WitnessPeers peers) {
         return sendRecords(group, Math.ceilDiv(group.size(), 2), restoreCount, records, onResponse);
     }
 
+    /** Like {@link #sendPositions}, but the group consists of all peers. They know a takeover from their copies of the assignment. */
+    CompletableFuture<Boolean> sendToMajority(
+            long restoreCount, Map<Integer, WitnessRecord> records, Consumer<Map<Integer, WitnessRecord>> onResponse) {
+        List<Peer> group = peers.listPeers(Integer.MAX_VALUE);
+        return sendRecords(group, Math.ceilDiv(group.size(), 2), restoreCount, records, onResponse);
+    }
+
+    /** Whether {@link #sendToMajority} asks more peers than {@link #sendPositions}. */
+    boolean hasPeersOutsideGroup() {
+        return peers.listPeers(GROUP_SIZE + 1).size() > GROUP_SIZE;
+    }
+
     /** Like {@link #sendPositions}, for a contender. It asks one more peer, since its list may include the owner. */
     CompletableFuture<Boolean> sendRevocations(
             long restoreCount, Map<Integer, WitnessRecord> records, Consumer<Map<Integer, WitnessRecord>> onResponse) {

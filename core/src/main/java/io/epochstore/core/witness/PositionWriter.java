@@ -171,7 +171,12 @@ final class PositionWriter {
         runLocked(completions -> {
             if (!closed) {
                 var _ = tickExecutor.schedule(OutageDetector.TICK_INTERVAL, this::onTick);
+                long previousPauseCount = outage.getPauseCount();
                 outage.onTick();
+                if (outage.getPauseCount() != previousPauseCount) {
+                    // An idle container needs its confirmation before the witness fails.
+                    positions.values().forEach(this::scheduleWrite);
+                }
                 fallback.onTick();
                 releaseDuringOutage(positions.values(), completions);
             }
@@ -243,7 +248,7 @@ final class PositionWriter {
                     owned.getRequested(),
                     owned.getRequestSerial(),
                     outage.getPauseCount(),
-                    owned.hasWaiters(),
+                    owned.hasWaiters() || !owned.isConfirmedAfter(outage.getPauseCount()),
                     owned.getCachedRegister()));
             // Only a successful write shows the register's next version.
             owned.setCachedRegister(null);

@@ -34,6 +34,18 @@ class PeerQuorumTest {
         });
     }
 
+    @Test
+    void majorityOfAllMembersNeedsNoResponseFromTheGroup() {
+        CompletableFuture<Boolean> result = createQuorum(6).sendToMajority(0, Map.of(), _ -> {});
+        responses.subList(0, 3).forEach(response -> response.completeExceptionally(new IllegalStateException()));
+        responses.subList(3, 5).forEach(response -> response.complete(Map.of()));
+        assertThat(result).isNotDone();
+
+        responses.get(5).complete(Map.of());
+
+        assertThat(result).isCompletedWithValue(true);
+    }
+
     private int countRequiredResponses(CompletableFuture<Boolean> result) {
         int count = 0;
         while (!result.isDone()) {

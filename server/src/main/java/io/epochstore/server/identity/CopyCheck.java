@@ -87,7 +87,7 @@ final class CopyCheck {
                 // A snapshot of format 3 has no owner record that would expose it.
                 verifyContainers(view, /* mustBeComplete= */ false);
             }
-            generationCheck.verifyGeneration(findings.unreachable());
+            generationCheck.verifyGeneration(findings.unreachable(), hasPositions);
         });
         if (!identity.getStoreId().isEmpty() && !identity.getStoreId().equals(storeId.toString())) {
             markSourceOfMove(UUID.fromString(identity.getStoreId()));

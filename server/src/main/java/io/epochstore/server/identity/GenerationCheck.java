@@ -34,9 +34,10 @@ final class GenerationCheck {
      * Throws {@link IdentityConflictException} if an added bucket is ahead of the first format bucket. Thread-safe.
      *
      * @param unreachable the indexes of the buckets that are not asked
+     * @param hasPositions whether ZooKeeper would expose an outdated store too, so that a slow listing need not be awaited
      */
-    void verifyGeneration(List<Integer> unreachable) {
-        Map<Integer, Integer> added = readAddedGenerations(unreachable);
+    void verifyGeneration(List<Integer> unreachable, boolean hasPositions) {
+        Map<Integer, Integer> added = readAddedGenerations(unreachable, /* awaitsSlowListings= */ !hasPositions);
         // The format bucket is read last, so that a running controller cannot make it seem older.
         int generation = added.isEmpty() ? 0 : listFormatRecords().getGeneration();
         added.forEach((index, addedGeneration) -> {
@@ -52,7 +53,7 @@ final class GenerationCheck {
 
     /** Makes the store pass {@link #verifyGeneration}. Thread-safe. */
     void acceptGeneration(List<Integer> unreachable) {
-        readAddedGenerations(unreachable).values().stream()
+        readAddedGenerations(unreachable, /* awaitsSlowListings= */ false).values().stream()
                 .max(Integer::compare)
                 .filter(generation -> generation > 0)
                 .ifPresent(generation -> listFormatRecords().raiseGeneration(generation + 1));
@@ -99,16 +100,18 @@ final class GenerationCheck {
     }
 
     /** Omits a bucket that does not answer, which must not keep a cluster from starting. */
-    private Map<Integer, Integer> readAddedGenerations(List<Integer> unreachable) {
+    private Map<Integer, Integer> readAddedGenerations(List<Integer> unreachable, boolean awaitsSlowListings) {
         Map<Integer, CompletableFuture<GenerationRecords>> listings = Maps.toMap(
                 listAddedBuckets().stream()
                         .filter(index -> !unreachable.contains(index))
                         .toList(),
                 index -> context.getScheduler().fork("read-generation", () -> listAddedRecords(index)));
-        var _ = context.getScheduler()
-                .awaitCompletion(
-                        CompletableFuture.allOf(listings.values().toArray(CompletableFuture<?>[]::new)),
-                        LISTING_TIMEOUT);
+        var allListings = CompletableFuture.allOf(listings.values().toArray(CompletableFuture<?>[]::new));
+        while (!context.getScheduler().awaitCompletion(allListings, LISTING_TIMEOUT)
+                && awaitsSlowListings
+                && listings.entrySet().stream()
+                        .anyMatch(entry -> !entry.getValue().isDone()
+                                && context.directory().isReachable(entry.getKey()))) {}
         Map<Integer, Integer> generations = new HashMap<>();
         listings.forEach((index, listing) -> {
             if (listing.state() == Future.State.SUCCESS) {

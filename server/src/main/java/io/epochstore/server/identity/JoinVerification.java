@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -149,11 +150,22 @@ final class JoinVerification {
         if (silentIds.isEmpty() || 2 * silentIds.size() < members.size()) {
             return;
         }
-        context.getScheduler().await(startPositionCheck()).ifPresent(conflict -> {
+        CompletableFuture<Optional<IdentityConflictException>> check = startPositionCheck();
+        // A node must start without an added bucket. The witness then guards the takeovers that the check could not.
+        while (!context.getScheduler().awaitCompletion(check, SILENCE_TIMEOUT) && !lacksAddedBucket()) {}
+        if (check.state() != Future.State.SUCCESS && lacksAddedBucket()) {
+            return;
+        }
+        context.getScheduler().await(check).ifPresent(conflict -> {
             throw new IdentityConflictException("the members " + silentIds
                     + " may be paused. This node does not replace them unless they are restarted, because "
                     + conflict.getMessage());
         });
+    }
+
+    private boolean lacksAddedBucket() {
+        return !AddedBucketArbiters.listAddedBuckets(context.directory().getRecord()).stream()
+                .allMatch(context.directory()::isReachable);
     }
 
     private Call startCall(Member verifier, VerifyJoinRequest request) {

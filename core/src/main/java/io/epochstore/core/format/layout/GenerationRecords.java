@@ -3,6 +3,7 @@ package io.epochstore.core.format.layout;
 import io.epochstore.objectstore.ObjectStore;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
 
@@ -27,6 +28,16 @@ public final class GenerationRecords {
     /** Lists the records of {@code bucket}. The result does not see those that another process creates later. */
     public static GenerationRecords listRecords(ObjectStore bucket, UUID clusterId) {
         return new GenerationRecords(new NumberedRecords(bucket, clusterId, ObjectKind.GENERATION, KEY_PREFIX));
+    }
+
+    /** The content of one record. */
+    public record Generation(int number) {}
+
+    /** Returns the verified record at {@code key}, or empty if it is absent. */
+    public static Optional<Generation> readRecord(ObjectStore bucket, UUID clusterId, String key) {
+        return new NumberedRecords(bucket, clusterId, ObjectKind.GENERATION, KEY_PREFIX)
+                .readBody(key)
+                .map(_ -> new Generation(Integer.parseInt(key.substring(KEY_PREFIX.length()))));
     }
 
     /** Returns 0 if there is no record. */

@@ -10,7 +10,6 @@ import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.core.witness.SuccessorProbe;
-import io.epochstore.objectstore.scheduler.RequestClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -60,8 +59,7 @@ public record CommitProtocol(
             return CompletableFuture.completedFuture(result);
         }
         return context.getScheduler().fork("probe-successor", () -> {
-            RequestClass.APPEND.run(
-                    () -> SuccessorProbe.throwIfSuperseded(context.store(), context.getScheduler(), context.epoch()));
+            SuccessorProbe.throwIfSuperseded(context.store(), context.getScheduler(), context.epoch(), witness);
             return result;
         });
     }

@@ -10,10 +10,12 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.SimulatedWitness.Condition;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
@@ -298,6 +300,59 @@ class WitnessedTakeoverTest {
             cluster.sleepMillis(20_000);
             assertThat(cluster.readAll(next, writer)).isEqualTo("x");
             process.resume();
+        });
+    }
+
+    @Test
+    void idleOwnerThatPausedWhileTheWitnessWorkedServesWithoutItAndItsPeers() {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            witness.setMemberCount(2);
+            var _ = cluster.createContainer("peer", CONTAINER_ID);
+            SimulatedProcess node = cluster.simulation.startProcess("owner");
+            Container owner = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.collectNow());
+            cluster.sleepMillis(120_000);
+            node.pause();
+            cluster.sleepMillis(1300);
+            node.resume();
+            cluster.sleepMillis(6000);
+            witness.setCondition(Condition.REFUSING);
+            witness.setPeerCondition(Condition.REFUSING);
+
+            CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(1, "x"));
+            cluster.sleepMillis(2000);
+
+            assertThat(append).isCompleted();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void probeOfTheNextEpochDoesNotWaitForAnUnreachableBucket(boolean pauses) {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            SimulatedProcess node = cluster.simulation.startProcess("owner");
+            Container owner = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.collectNow());
+            buckets.loseBucket(0);
+            cluster.injectFault(
+                    request -> request.key().contains("/E2"), new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT));
+            cluster.sleepMillis(20_000);
+            witness.setCondition(Condition.REFUSING);
+            if (pauses) {
+                node.pause();
+                cluster.sleepMillis(1300);
+                node.resume();
+            }
+
+            CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(1, "x"));
+            cluster.sleepMillis(10_000);
+
+            assertThat(append).isCompleted();
         });
     }
 
