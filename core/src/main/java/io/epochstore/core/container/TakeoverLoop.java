@@ -176,10 +176,11 @@ final class TakeoverLoop {
                     if (!attempt.equals(transition)) {
                         return;
                     }
-                    if (cause instanceof CorruptObjectException damage && !steps.isTerminated()) {
-                        verifyDamage(hint, damage);
-                    } else {
+                    if (!(cause instanceof CorruptObjectException damage)) {
                         steps.terminateAfterFailure(cause);
+                    } else if (!steps.isTerminated()) {
+                        // Otherwise the next instance finds and reports it.
+                        verifyDamage(hint, damage);
                     }
                 });
     }

@@ -17,6 +17,7 @@ import io.epochstore.core.witness.SimulatedWitness.Condition;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.StoreFault;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
