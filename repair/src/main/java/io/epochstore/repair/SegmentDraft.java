@@ -211,9 +211,11 @@ final class SegmentDraft {
         checkpointedEndOffset = Math.max(checkpointedEndOffset, endOffset);
     }
 
-    /** Returns the end of the last readable bytes that the surviving rows of the writers may not cover, or 0. */
+    /** Returns the end of the last readable or truncated bytes that the surviving rows of the writers may not cover, or 0. */
     long getUnattributedEndOffset() {
-        return checkpointedEndOffset > attributedLength ? checkpointedEndOffset : 0;
+        // Truncated bytes have no source once they are collected.
+        long endOffset = Math.max(checkpointedEndOffset, row.startOffset());
+        return endOffset > attributedLength ? endOffset : 0;
     }
 
     void raiseLastCommitTime(long extentTimeMillis) {

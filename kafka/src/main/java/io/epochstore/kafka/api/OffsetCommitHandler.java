@@ -178,7 +178,12 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
         Map<OffsetCommit.Unconfirmed, PartitionEnds.End> ends = new ConcurrentHashMap<>();
         tryLookups(
                 changedSegments.entrySet(),
-                (changed, deadline) -> ends.put(changed.getKey(), partitions.readEnd(changed.getValue(), deadline)));
+                (changed, deadline) -> ends.put(
+                        changed.getKey(),
+                        partitions
+                                .readEnd(changed.getValue(), deadline)
+                                .withTopic(requireNonNull(topics.get(
+                                        changed.getKey().offset().partition().topic())))));
         return ends;
     }
 

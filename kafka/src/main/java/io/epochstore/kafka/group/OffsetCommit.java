@@ -44,7 +44,10 @@ public final class OffsetCommit {
          */
         PartitionLineage findLineage(PartitionEnds.End end) {
             PartitionLineage current = PartitionLineage.ofEnd(end);
+            // An offset without a leader epoch comes from an operator, who may set it before the records arrive.
+            boolean mayPrecedeTopic = end.mayFollowLostRecords() && offset.leaderEpoch() > LeaderEpochs.NONE;
             if (offset.lineage().isEmpty()
+                    && !mayPrecedeTopic
                     && !end.segment().hasFork()
                     && current.firstOffsets().size() == 1) {
                 // The partition has lost no records, and Kafka permits any offset.

@@ -13,7 +13,17 @@ public interface PartitionEnds {
      *
      * @param origins those of all ids under which the segment got an append
      */
-    record End(SegmentDescription segment, long endOffset, List<PartitionOrigin> origins) {
+    record End(
+            SegmentDescription segment, long endOffset, List<PartitionOrigin> origins, boolean mayFollowLostRecords) {
+        public End(SegmentDescription segment, long endOffset, List<PartitionOrigin> origins) {
+            this(segment, endOffset, origins, /* mayFollowLostRecords= */ false);
+        }
+
+        /** Returns this end with what only its topic shows: whether a partition of that name may have had other records. */
+        public End withTopic(Topic topic) {
+            return new End(segment, endOffset, origins, topic.mayHaveLostRecords());
+        }
+
         /** Returns the offset after the last record of the latest leader epoch up to {@code epoch}. */
         public long findEpochEndOffset(int epoch) {
             return PartitionEpochs.ofOrigins(new PartitionOrigins(origins))

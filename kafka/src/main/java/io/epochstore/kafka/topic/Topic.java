@@ -67,7 +67,7 @@ public record Topic(
     }
 
     /** Returns false if each empty partition has always been empty. */
-    boolean mayHaveLostRecords() {
+    public boolean mayHaveLostRecords() {
         return getLeaderEpoch() != LeaderEpochs.INITIAL || configVersion >>> Integer.SIZE != 0;
     }
 

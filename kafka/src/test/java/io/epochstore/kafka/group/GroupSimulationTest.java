@@ -409,6 +409,27 @@ class GroupSimulationTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "-1, 37"})
+    void consumersOffsetInAnEarlierTopicOfTheNameIsLowered(int leaderEpoch, long expectedOffset) {
+        runScenario(1, (cluster, environment) -> {
+            var empty =
+                    new PartitionEnds.End(createEnd(8, 0).segment(), 0, List.of(), /* mayFollowLostRecords= */ true);
+
+            commitWithLineage(
+                    cluster.takeOver(),
+                    environment,
+                    new OffsetCommit(/* hasExactEpochs= */ false),
+                    37,
+                    leaderEpoch,
+                    empty);
+
+            assertThat(readFirstOffset(cluster.takeOver(), environment)
+                            .getResumeOffset(TOPIC, createEnd(8, 100, new PartitionOrigin(8, 0, 0))))
+                    .isEqualTo(expectedOffset);
+        });
+    }
+
     @Test
     void offsetWithoutLineageIsLoweredAfterARepair() {
         var committed = new CommittedOffset(

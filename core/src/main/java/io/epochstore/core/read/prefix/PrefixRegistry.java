@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,7 @@ public final class PrefixRegistry {
     /** The most subscriptions of one tenant in a scan. */
     private static final int MAX_TENANT_LOADS = 256;
 
-    /** Bounds the heap while publications stall. The next session of a further prefix tries again. */
+    /** Bounds the heap while publications stall. Further prefixes wait in {@link #deferredWatches}. */
     private static final int MAX_PENDING_WATCHES = 1024;
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
@@ -55,6 +57,9 @@ public final class PrefixRegistry {
 
     /** The prefixes whose watches are not yet durable. */
     private final Set<String> pendingWatches = new HashSet<>();
+
+    /** The prefixes, which their subscriptions already hold, that wait for room in {@link #pendingWatches}. */
+    private final SequencedMap<PrefixSubscription, String> deferredWatches = new LinkedHashMap<>();
 
     /** {@code changeTables} publishes a change at once, and returns a future that completes when that is durable. */
     public PrefixRegistry(
@@ -104,11 +109,21 @@ public final class PrefixRegistry {
     }
 
     /** No subscription waits for its watch: without one, a collection can only cause an error that concerns another prefix. */
-    void addWatch(String prefix) {
-        if (pendingWatches.size() < MAX_PENDING_WATCHES && pendingWatches.add(prefix)) {
-            context.executeAfter(
-                    changeTables.apply(rows -> rows.getPrefixWatches().addWatch(prefix)),
-                    _ -> pendingWatches.remove(prefix));
+    void addWatch(PrefixSubscription subscription, String prefix) {
+        deferredWatches.put(subscription, prefix);
+        publishDeferredWatches();
+    }
+
+    private void publishDeferredWatches() {
+        while (pendingWatches.size() < MAX_PENDING_WATCHES && !deferredWatches.isEmpty()) {
+            String prefix = deferredWatches.pollFirstEntry().getValue();
+            if (pendingWatches.add(prefix)) {
+                context.executeAfter(
+                        changeTables.apply(rows -> rows.getPrefixWatches().addWatch(prefix)), _ -> {
+                            pendingWatches.remove(prefix);
+                            publishDeferredWatches();
+                        });
+            }
         }
     }
 
@@ -120,6 +135,7 @@ public final class PrefixRegistry {
     void removeSubscription(PrefixSubscription subscription) {
         subscriptions.remove(subscription);
         refused.remove(subscription);
+        deferredWatches.remove(subscription);
         if (unloaded.remove(subscription)) {
             subscription.endLoad();
         }

@@ -118,8 +118,9 @@ final class PrefixScan {
             PrefixLoader loader = result.loaders().get(index);
             ContainerException rejection = loader.getRejection();
             if (rejection == null) {
-                loader.findUnwatchedPrefix().ifPresent(registry::addWatch);
-                subscriptions.get(index).startDelivery(loader.getState(), result.log(), laterCommits);
+                PrefixSubscription subscription = subscriptions.get(index);
+                loader.findUnwatchedPrefix().ifPresent(prefix -> registry.addWatch(subscription, prefix));
+                subscription.startDelivery(loader.getState(), result.log(), laterCommits);
             } else {
                 subscriptions.get(index).fail(rejection);
             }

@@ -24,6 +24,7 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -494,6 +495,31 @@ class PrefixTest {
             cluster.await(owner.collectNow());
 
             assertThat(consumer.connect(restricted).receive()).isEmpty();
+        });
+    }
+
+    @Test
+    void consumersThatStartTogetherGetNoErrorForASegmentOfAnotherPrefix() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().contains("/table/"),
+                    new StoreFault.Hold(release));
+            List<Consumer> consumers = IntStream.range(0, 1100)
+                    .mapToObj(index -> new Consumer(cluster, "t/" + index + "/").connect(owner))
+                    .toList();
+            cluster.sleepMillis(1000);
+            release.complete(null);
+            cluster.sleepMillis(10_000);
+            Consumer last = consumers.getLast();
+            assertThat(last.receive()).isEmpty();
+            consumers.forEach(Consumer::disconnect);
+
+            createAndCollect(cluster, owner, "other", "ab");
+
+            assertThat(last.connect(owner).receive()).isEmpty();
         });
     }
 
