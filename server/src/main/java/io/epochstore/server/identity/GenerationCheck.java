@@ -107,11 +107,11 @@ final class GenerationCheck {
                         .toList(),
                 index -> context.getScheduler().fork("read-generation", () -> listAddedRecords(index)));
         var allListings = CompletableFuture.allOf(listings.values().toArray(CompletableFuture<?>[]::new));
-        while (!context.getScheduler().awaitCompletion(allListings, LISTING_TIMEOUT)
-                && awaitsSlowListings
-                && listings.entrySet().stream()
-                        .anyMatch(entry -> !entry.getValue().isDone()
-                                && context.directory().isReachable(entry.getKey()))) {}
+        if (awaitsSlowListings) {
+            context.getScheduler().awaitCompletion(allListings);
+        } else {
+            var _ = context.getScheduler().awaitCompletion(allListings, LISTING_TIMEOUT);
+        }
         Map<Integer, Integer> generations = new HashMap<>();
         listings.forEach((index, listing) -> {
             if (listing.state() == Future.State.SUCCESS) {

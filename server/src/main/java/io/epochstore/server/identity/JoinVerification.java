@@ -152,9 +152,14 @@ final class JoinVerification {
         }
         CompletableFuture<Optional<IdentityConflictException>> check = startPositionCheck();
         // A node must start without an added bucket. The witness then guards the takeovers that the check could not.
-        while (!context.getScheduler().awaitCompletion(check, SILENCE_TIMEOUT) && !lacksAddedBucket()) {}
-        if (check.state() != Future.State.SUCCESS && lacksAddedBucket()) {
-            return;
+        while (!context.getScheduler().awaitCompletion(check, SILENCE_TIMEOUT)
+                || check.state() != Future.State.SUCCESS) {
+            if (lacksAddedBucket() && check.state() != Future.State.SUCCESS) {
+                return;
+            }
+            if (check.isDone()) {
+                break;
+            }
         }
         context.getScheduler().await(check).ifPresent(conflict -> {
             throw new IdentityConflictException("the members " + silentIds
@@ -164,8 +169,7 @@ final class JoinVerification {
     }
 
     private boolean lacksAddedBucket() {
-        return !AddedBucketArbiters.listAddedBuckets(context.directory().getRecord()).stream()
-                .allMatch(context.directory()::isReachable);
+        return !context.directory().findRestores().unreachable().isEmpty();
     }
 
     private Call startCall(Member verifier, VerifyJoinRequest request) {
