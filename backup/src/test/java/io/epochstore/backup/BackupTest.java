@@ -381,6 +381,30 @@ class BackupTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"source0", TestSite.REPOSITORY})
+    void copyOfATableChunkLacksTheDamageThatItsParityCorrects(String damagedBucket) {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            if (damagedBucket.equals(TestSite.REPOSITORY)) {
+                fixture.cluster.createBackup();
+            }
+            fixture.site.getObjects(damagedBucket).forEach((key, bytes) -> {
+                if (key.contains("/table/")) {
+                    bytes[fixture.site.choices.random().nextInt(bytes.length)] ^= 1;
+                }
+            });
+            Backup backup = damagedBucket.equals(TestSite.REPOSITORY)
+                    ? fixture.listBackups().getLast()
+                    : fixture.cluster.createBackup();
+
+            TestCluster restored = fixture.restoreBackup(backup);
+
+            fixture.segment.verifyRestored(restored, backup);
+            assertThat(restored.runFsck().problems()).isEmpty();
+        });
+    }
+
     @Test
     void replacedChunkSurvivesALateDuplicateOfItsDelete() {
         runScenario(fixture -> {

@@ -6,7 +6,9 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
+import io.epochstore.core.format.table.TableChunkDecoder;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
@@ -15,6 +17,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** Reads, verifies and writes whole chunks, within one memory budget and rate. Thread-safe; methods block. */
 public final class ChunkCopier {
@@ -114,7 +118,7 @@ public final class ChunkCopier {
         if (target.exists(key.format())) {
             scheduler.await(target.syncObject(key.format(), scheduler));
         } else {
-            try (LoadedChunk chunk = loadVerified(key, source)) {
+            try (LoadedChunk chunk = loadCorrected(key, source)) {
                 storeChunk(chunk, target);
             }
         }
@@ -122,7 +126,7 @@ public final class ChunkCopier {
 
     /** Like {@link #copyChunk}, for a chunk that is corrupt or absent in {@code generation} of {@code repository}. */
     public void replaceChunk(ChunkKey key, ObjectStore source, Repository repository, int generation) {
-        try (LoadedChunk chunk = loadVerified(key, source)) {
+        try (LoadedChunk chunk = loadCorrected(key, source)) {
             repository.replaceChunk(generation, key, chunk.bytes());
             progress.addTransferred(chunk.bytes().readableBytes());
         }
@@ -151,6 +155,27 @@ public final class ChunkCopier {
             return true;
         } catch (CorruptObjectException _) {
             return false;
+        }
+    }
+
+    /** Like {@link #loadVerified(ChunkKey, ObjectStore)}, but returns the original bytes of a table chunk whose parity corrects its damage. */
+    private LoadedChunk loadCorrected(ChunkKey key, ObjectStore source) {
+        try {
+            return loadVerified(key, source);
+        } catch (CorruptObjectException damage) {
+            if (!(key instanceof TableKey table) || damage.isMissing()) {
+                throw damage;
+            }
+            try (LoadedChunk damaged = loadChunk(key, source)) {
+                var corrected = new LoadedChunk(
+                        key,
+                        Unpooled.wrappedBuffer(TableChunkDecoder.correctChunk(
+                                clusterId, table, ByteBufUtil.getBytes(damaged.bytes()))));
+                corrected.verifyContent(clusterId, scheduler);
+                LoggerFactory.getLogger(ChunkCopier.class)
+                        .warn("Copying a chunk that its parity has corrected: {}", damage.getMessage());
+                return corrected;
+            }
         }
     }
 

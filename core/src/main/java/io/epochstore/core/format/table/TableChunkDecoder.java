@@ -20,7 +20,12 @@ public final class TableChunkDecoder {
 
     /** Like {@link #decodeRows}, but accepts damage that the chunk's parity corrects. */
     public static List<Row> decodeCorrectedRows(UUID clusterId, TableKey key, byte[] bytes) {
-        return decodeRows(clusterId, key, ChunkParity.correctChunk(clusterId, key, bytes));
+        return decodeRows(clusterId, key, correctChunk(clusterId, key, bytes));
+    }
+
+    /** Returns {@code bytes} without the damage that the chunk's parity corrects. The caller must verify the result. */
+    public static byte[] correctChunk(UUID clusterId, TableKey key, byte[] bytes) {
+        return ChunkParity.correctChunk(clusterId, key, bytes);
     }
 
     /** Returns the blocks of {@code bytes}, unless any byte is damaged. */
