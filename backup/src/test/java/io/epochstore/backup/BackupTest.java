@@ -15,6 +15,9 @@ import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.api.AttributeKey;
+import com.google.common.collect.Lists;
+import java.util.stream.LongStream;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
@@ -653,6 +656,39 @@ class BackupTest {
             later.appendBytes(100);
             restored.allowTakeover();
             later.verifyRestored(restored, restored.createBackup());
+        });
+    }
+
+    @Test
+    void restoredSegmentLacksTheAttributesOfAPendingDeletion() {
+        runScenario(fixture -> {
+            TestCluster cluster = fixture.cluster;
+            long originalId = fixture.segment.getId();
+            fixture.segment.appendBytes(100);
+            int attributeCount = 10_000;
+            List<AttributeUpdate.Put> puts = LongStream.range(0, attributeCount)
+                    .mapToObj(index -> new AttributeUpdate.Put(new AttributeKey(7, index), AttributeValue.ofLongs()))
+                    .toList();
+            for (List<AttributeUpdate.Put> batch : Lists.partition(puts, 100)) {
+                cluster.callOwner(
+                        CONTAINER_ID, owner -> owner.updateAttributes(originalId, AttributeUpdate.ofPuts(batch)));
+            }
+            cluster.callOwner(CONTAINER_ID, Container::checkpointNow);
+            var deletion = new AttributeUpdate(
+                    List.of(), List.of(new AttributeRange(7, 1, attributeCount - 2)), List.of(puts.get(5)));
+            cluster.callOwner(CONTAINER_ID, owner -> owner.updateAttributes(originalId, deletion));
+            Backup backup = cluster.createBackup();
+
+            long copyId = fixture.site
+                    .runCommand("restore", host -> cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy"))
+                    .segmentId();
+
+            assertThat(cluster.callOwner(
+                                    CONTAINER_ID,
+                                    owner -> owner.scanAttributes(copyId, AttributeRange.upTo(7, Long.MAX_VALUE), 10))
+                            .attributes())
+                    .map(attribute -> attribute.key().index())
+                    .containsExactly(attributeCount - 1L, 5L, 0L);
         });
     }
 

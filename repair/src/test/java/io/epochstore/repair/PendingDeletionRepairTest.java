@@ -18,7 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The indexes 0 to 99 are stored, 10 to 89 have a pending deletion, a checkpoint has put 50 again, and the live log 60. */
+/** The indexes 0 to 99 are stored, 10 to 89 have a pending deletion, a checkpoint has put 50 and 70 again, and the live log 60. */
 class PendingDeletionRepairTest {
     /** Each row has a block of its own, and no chunk is merged. */
     private static final TableSettings TABLES = new TableSettings(1, 1 << 20, 20, 1 << 20, 8, 0);
@@ -32,7 +32,7 @@ class PendingDeletionRepairTest {
             assertThat(fixture.getInfo().suspended()).isFalse();
             assertThat(listIndexes(cluster, fixture))
                     .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 100)
-                            .filter(index -> index < 10 || index >= 90 || index == 50 || index == 60)
+                            .filter(index -> index < 10 || index >= 90 || index == 50 || index == 60 || index == 70)
                             .boxed()
                             .toList());
         });
@@ -45,7 +45,7 @@ class PendingDeletionRepairTest {
             TableChunkDescriptor chunk =
                     cluster.recoverVersion().journal().tables().getLast();
             assertThat(Table.ofKey(chunk.lastKey())).isEqualTo(Table.PENDING_DELETIONS);
-            // The last block has the lower part of the deletion, whose key is that of the whole.
+            // The last two blocks, which parity cannot both restore, have the lower parts. The last key is that of the whole.
             byte[] bytes = cluster.getObjects().get(chunk.key().format());
             byte[] lastKey = Table.PENDING_DELETIONS.encodeKey(fixture.segmentId, 0, 10 ^ Long.MAX_VALUE);
             int position = Bytes.indexOf(bytes, lastKey);
@@ -53,7 +53,7 @@ class PendingDeletionRepairTest {
             fixture.repairOnce();
 
             assertThat(fixture.getInfo().suspended()).isTrue();
-            assertThat(listIndexes(cluster, fixture)).contains(50L, 60L);
+            assertThat(listIndexes(cluster, fixture)).contains(50L, 60L, 70L);
         });
     }
 
@@ -66,7 +66,7 @@ class PendingDeletionRepairTest {
             for (AttributeUpdate update : List.of(
                     createPuts(LongStream.range(0, 100)),
                     new AttributeUpdate(List.of(), List.of(new AttributeRange(0, 10, 89)), List.of()),
-                    createPuts(LongStream.of(50)))) {
+                    createPuts(LongStream.of(50, 70)))) {
                 cluster.await(container.updateAttributes(fixture.segmentId, update));
                 cluster.await(container.checkpointNow());
             }
