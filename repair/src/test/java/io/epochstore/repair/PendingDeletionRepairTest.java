@@ -45,7 +45,8 @@ class PendingDeletionRepairTest {
             TableChunkDescriptor chunk =
                     cluster.recoverVersion().journal().tables().getLast();
             assertThat(Table.ofKey(chunk.lastKey())).isEqualTo(Table.PENDING_DELETIONS);
-            // The last two blocks, which parity cannot both restore, have the lower parts. The last key is that of the whole.
+            // The last two blocks, which parity cannot both restore, have the lower parts. The last key is that of the
+            // whole.
             byte[] bytes = cluster.getObjects().get(chunk.key().format());
             byte[] lastKey = Table.PENDING_DELETIONS.encodeKey(fixture.segmentId, 0, 10 ^ Long.MAX_VALUE);
             int position = Bytes.indexOf(bytes, lastKey);

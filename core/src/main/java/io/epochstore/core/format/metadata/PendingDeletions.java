@@ -15,7 +15,6 @@ import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.log.AttributeChanges;
-import io.epochstore.core.format.metadata.AttributeTables.Key;
 import io.epochstore.core.format.metadata.AttributeTables.KeyRange;
 import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.Row;
@@ -159,7 +158,8 @@ public final class PendingDeletions {
                         return row;
                     }
                     if (skippedCount % MAX_SKIPPED_ROWS == 0) {
-                        byte[] lastDeletedKey = AttributeTables.encodeKey(new Key(segmentId, getLastRowKey(deletion)));
+                        byte[] lastDeletedKey =
+                                AttributeTables.encodeKey(new AttributeTables.Key(segmentId, getLastRowKey(deletion)));
                         remaining = end.isAfter(lastDeletedKey)
                                 ? rows.scanWithTombstones(lastDeletedKey, end).iterator()
                                 : Collections.emptyIterator();
