@@ -9,7 +9,10 @@ Found by an independent model tester. A segment had 28 million appends with asce
 That alone left a stall of 34.6 s. A table merge takes all attributes of a segment in a level, which then took about 30 s, and the batches of marking filled level 0 meanwhile. While a container has such a segment and merges,
 a batch now waits for the next checkpoint (`Urgency.BACKLOG`). That also applies to the marking of truncations and deletions.
 
-**Tests.** `AttributeLoadTest.checkpointsDoNotWaitForTheMergesOfALargeDeletion`, `AttributeLoadTest.checkpointOfAnOldEventTimeDoesNotGrowWithTheIndex`, `PendingDeletionTest`, `PendingDeletionRepairTest` and `ErasureTest.erasureLeavesNoBoundOfAPendingDeletion`.
+With both changes and 16 million appends, the longest append to the other segment took 0.2 s in the following 150 s, against 27.8 s before. Each is one run on six shared cores, and we did not check that the expansion had ended.
+A run with 28 million reached its timeout 10 s after the trigger, because its machine was overloaded. The tester's exact model found no violation in one run with faults and a budget of 1 KiB, which had 87,000 deletions.
+
+**Tests.** `AttributeLoadTest.checkpointsDoNotWaitForTheMergesOfALargeDeletion`, `AttributeLoadTest.checkpointOfAnOldEventTimeDoesNotGrowWithTheIndex`, `PendingDeletionTest`, `PendingDeletionRepairTest`, `BackupTest.restoredSegmentLacksTheAttributesOfAPendingDeletion` and `ErasureTest.erasureLeavesNoBoundOfAPendingDeletion`.
 The container simulation defers small deletions in three runs of four.
 
 **Cost.** Two tables in format 11. Once a container has deferred a deletion, a cold attribute lookup can take another round trip. Marking of other segments waits for the expansion.
