@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -36,6 +37,9 @@ public final class NodeWitness implements Witness, AutoCloseable {
 
     /** By container, the latest record that a takeover has read. A damaged container has no owner that would restore it. */
     private final Map<Integer, WitnessRecord> readRecords = new ConcurrentHashMap<>();
+
+    /** How many peers have answered the latest revocation that timed out, or a later one. Queued takeovers must not each wait for a dead peer. */
+    private final AtomicInteger responsivePeerCount = new AtomicInteger(Integer.MAX_VALUE);
 
     private NodeWitness(WitnessStore store, WitnessPeers peers, Environment environment, LongSupplier storeClock) {
         this.store = store;
@@ -107,9 +111,12 @@ public final class NodeWitness implements Witness, AutoCloseable {
         @Override
         public Revocation revokeEpoch(long epoch, Scheduler tasks) {
             var held = new AtomicReference<>(TakeoverHint.NONE);
-            CompletableFuture<?> revokedInPeers = revokeInPeers(epoch, held);
+            var responseCount = new AtomicInteger();
+            CompletableFuture<?> revokedInPeers = revokeInPeers(epoch, held, responseCount);
             Revocation revocation = revokeEpoch(epoch, own -> own.epoch() == epoch, tasks);
-            var _ = tasks.awaitCompletion(revokedInPeers, PeerQuorum.TIMEOUT);
+            if (!tasks.awaitCompletion(revokedInPeers, PeerQuorum.TIMEOUT)) {
+                responsivePeerCount.set(responseCount.get());
+            }
             TakeoverHint position = requireNonNull(held.get()).merge(revocation.position());
             // The next attempt of a damaged container writes it to the witness.
             var _ = rememberRecord(new WitnessRecord(restoreCount, position, 0));
@@ -117,12 +124,25 @@ public final class NodeWitness implements Witness, AutoCloseable {
         }
 
         /** Merges into {@code held} the positions that the owner has sent to its peers instead of the witness. */
-        private CompletableFuture<?> revokeInPeers(long epoch, AtomicReference<TakeoverHint> held) {
+        private CompletableFuture<?> revokeInPeers(
+                long epoch, AtomicReference<TakeoverHint> held, AtomicInteger responseCount) {
             var revocation = Map.of(containerId, new WitnessRecord(restoreCount, TakeoverHint.NONE, epoch));
             Consumer<Map<Integer, WitnessRecord>> mergeResponse = response -> held.accumulateAndGet(
                     response.getOrDefault(containerId, WitnessRecord.EMPTY).position(), TakeoverHint::merge);
             exchangeRecords(restoreCount, revocation).ifPresent(mergeResponse);
-            return quorum.sendRevocations(restoreCount, revocation, mergeResponse);
+            var responsivePeersAnswered = new CompletableFuture<Void>();
+            int expectedCount = responsivePeerCount.get();
+            CompletableFuture<?> quorumAnswered = quorum.sendRevocations(restoreCount, revocation, response -> {
+                mergeResponse.accept(response);
+                int count = responseCount.incrementAndGet();
+                responsivePeerCount.accumulateAndGet(count, Math::max);
+                if (count >= expectedCount) {
+                    responsivePeersAnswered.complete(null);
+                }
+            });
+            return expectedCount == 0
+                    ? CompletableFuture.allOf()
+                    : CompletableFuture.anyOf(quorumAnswered, responsivePeersAnswered);
         }
 
         @Override
