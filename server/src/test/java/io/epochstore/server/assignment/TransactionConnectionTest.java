@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -173,6 +175,31 @@ class TransactionConnectionTest {
             }
 
             assertThat(proxied.getData(PATH, null).version()).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void writeOnASilentConnectionIsRepeated() throws Exception {
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
+                CuratorSession proxied = startProxiedSession(proxy)) {
+            var received = new CompletableFuture<Boolean>();
+            var released = new CompletableFuture<Boolean>();
+            // Blocks only the connection of the first transaction.
+            proxy.setTransactionFilter(() -> !received.complete(true) || released.join());
+            var write = new FutureTask<Boolean>(() -> {
+                proxied.setData(List.of(createUpdate("stored", 0)));
+                return true;
+            });
+            tasks.start("write", write);
+            received.join();
+
+            try {
+                KnownBug.expectFailure(
+                        "bug-silent-second-connection-delays-failover",
+                        () -> assertThat(write).succeedsWithin(Duration.ofSeconds(3)));
+            } finally {
+                released.complete(false);
+            }
         }
     }
 
