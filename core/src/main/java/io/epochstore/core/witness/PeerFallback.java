@@ -112,9 +112,7 @@ final class PeerFallback {
             }
         });
         completions.add(() -> Futures.addCallback(
-                sendRound(round, /* asksAllPeers= */ true),
-                endMajorityRound::accept,
-                _ -> endMajorityRound.accept(false)));
+                sendRound(round, /* asksAllPeers= */ true), endMajorityRound, _ -> endMajorityRound.accept(false)));
     }
 
     /**
