@@ -9,3 +9,6 @@
 - **If all such nodes stop before they report,** only the client knows the route. The Java client now returns to the older route once the newer one's node has left the cluster, or has twice redirected to it, as a restarted
   process does. A wrong return costs one redirect. Earlier clients still need a restart. Two tests of `RoutingFailoverTest`, `returnsToOlderEpoch...`, hang without it.
 - **Test.** `DiscardedRoutesTest`. The seed passed with this fix alone.
+
+**Undone.** The return to an older route after its successor's node has left is removed again. It also applied to an address that had never been in the list of live nodes, such as a proxy or a new node,
+and so replaced forwarding with calls to the former owner (`OwnerPathTest`, `FailureIsolationTest`). Its own test also failed on a busy machine, which was not traced. That case is open, and the test is expected to fail.

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.append.WriterSession;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,8 +108,11 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
                 .addAllNodeAddresses(List.of(nodeA.getAddress(), nodeB.getAddress()))
                 .build());
 
-        nodeA.takeAppend().acknowledge(5);
-        assertThat(result.join().offset()).isEqualTo(5);
+        boolean hasReturned = nodeA.appends.poll(3, TimeUnit.SECONDS) != null;
+
+        assertThat(result).isNotDone();
+        KnownBug.expectFailure(
+                "bug-route-of-lost-assignment", () -> assertThat(hasReturned).isTrue());
     }
 
     @Test

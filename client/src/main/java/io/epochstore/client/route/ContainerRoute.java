@@ -6,7 +6,6 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Route;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,23 +16,15 @@ import org.jspecify.annotations.Nullable;
  * epoch is tentative: the takeover may fail, so a failure at that node restores the last serving route.
  *
  * <p>After ZooKeeper has lost data, the real owner may serve a lower epoch than a process that has ended. So a route yields to an
- * older one if its node has left the cluster, or keeps redirecting to that. If that is wrong, the older owner redirects the client back.
+ * older one if its node keeps redirecting to that. If that is wrong, the older owner redirects the client back.
  */
 public final class ContainerRoute extends Destination {
-    private final Predicate<String> isLiveAddress;
     private @Nullable Route servingRoute;
     private @Nullable Route tentativeRoute;
     private boolean handoffPending;
 
-    /** The serving route to another node that was last superseded or ignored. */
-    private Route olderRoute = Route.getDefaultInstance();
-
     /** The redirect of the last failure at the serving route's node. */
     private Route lastRedirect = Route.getDefaultInstance();
-
-    ContainerRoute(Predicate<String> isLiveAddress) {
-        this.isLiveAddress = isLiveAddress;
-    }
 
     /** Returns whether the previous owner redirected this route, and may still acknowledge what it has accepted. */
     public boolean isHandoffPending() {
@@ -42,9 +33,6 @@ public final class ContainerRoute extends Destination {
 
     /** Adopts {@code route} if it is newer than the last serving route. */
     void offerRoute(Route route) {
-        if (route.getServing() && servingRoute != null && !route.getAddress().equals(servingRoute.getAddress())) {
-            olderRoute = isNewer(route) ? servingRoute : route;
-        }
         if (isNewer(route)) {
             handoffPending = false;
             servingRoute = route.getServing() ? route : servingRoute;
@@ -97,8 +85,6 @@ public final class ContainerRoute extends Destination {
         }
         if (redirect.getServing() && redirect.equals(lastRedirect)) {
             servingRoute = redirect;
-        } else if (!isLiveAddress.test(failedAddress) && isLiveAddress.test(olderRoute.getAddress())) {
-            servingRoute = olderRoute;
         }
         lastRedirect = redirect;
     }

@@ -282,11 +282,7 @@ public final class RouteWatcher implements ClusterView {
         @Override
         public void onResponse(RoutingUpdate update) {
             if (table == null) {
-                table = new RoutingTable(
-                        update.getClusterId(),
-                        update.getContainerCount(),
-                        dispatcher.getExceptions(),
-                        node -> liveAddresses.contains(node));
+                table = new RoutingTable(update.getClusterId(), update.getContainerCount(), dispatcher.getExceptions());
                 dispatcher.setCluster(update.getClusterId(), RouteWatcher.this);
                 connectTimer.cancel();
             }

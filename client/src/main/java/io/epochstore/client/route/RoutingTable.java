@@ -10,7 +10,6 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Receipt;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The routes of all containers. The look-ups are thread-safe; the routes are confined to the event loop. */
@@ -19,12 +18,10 @@ public final class RoutingTable {
     private final String clusterId;
     private final List<ContainerRoute> routes;
 
-    RoutingTable(String clusterId, int containerCount, ExceptionFactory exceptions, Predicate<String> isLiveAddress) {
+    RoutingTable(String clusterId, int containerCount, ExceptionFactory exceptions) {
         this.exceptions = exceptions;
         this.clusterId = clusterId;
-        this.routes = Stream.generate(() -> new ContainerRoute(isLiveAddress))
-                .limit(containerCount)
-                .toList();
+        this.routes = Stream.generate(ContainerRoute::new).limit(containerCount).toList();
     }
 
     public String getClusterId() {
