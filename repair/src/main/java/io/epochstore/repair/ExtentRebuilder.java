@@ -190,10 +190,13 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
             segment.raiseLength(endOffset);
         }
         sources.forEach(source -> lostAndFound.removeServedRows(segment.getId(), source));
-        sources.stream()
-                .filter(source ->
-                        source.isReadable() && !(source.range() instanceof StoredRange.Logged && source.isLive()))
-                .forEach(source -> segment.raiseCheckpointedEndOffset(source.endOffset()));
+        for (ByteSource source : sources) {
+            if (source.range() instanceof StoredRange.Logged && source.isLive()) {
+                segment.lowerLiveLogStartOffset(source.startOffset());
+            } else if (source.isReadable()) {
+                segment.raiseCheckpointedEndOffset(source.endOffset());
+            }
+        }
         if (cover == null) {
             cover = new SegmentCover(
                     segment, this, defaultLossCause, context.getTimeMillis(), rows.findCopiedLength(segment));

@@ -58,6 +58,8 @@ final class SegmentDraft {
     /** The end of the last readable bytes that are not in the live log, whose header would name their writer. */
     private long checkpointedEndOffset;
 
+    private long liveLogStartOffset = Long.MAX_VALUE;
+
     SegmentDraft(long segmentId) {
         row = new SegmentRow(segmentId, "", 0, SegmentRow.State.OPEN, 0, 0, RetentionPolicy.KEEP_ALL, 0, 0);
     }
@@ -207,14 +209,18 @@ final class SegmentDraft {
         attributedLength = length;
     }
 
+    void lowerLiveLogStartOffset(long offset) {
+        liveLogStartOffset = Math.min(liveLogStartOffset, offset);
+    }
+
     void raiseCheckpointedEndOffset(long endOffset) {
         checkpointedEndOffset = Math.max(checkpointedEndOffset, endOffset);
     }
 
-    /** Returns the end of the last readable or truncated bytes that the surviving rows of the writers may not cover, or 0. */
+    /** Returns the end of the last bytes outside the live log that the surviving rows of the writers may not cover, or 0. */
     long getUnattributedEndOffset() {
-        // Truncated bytes have no source once they are collected.
-        long endOffset = Math.max(checkpointedEndOffset, row.startOffset());
+        // Lost and collected bytes have no source, but the length proves that they were appended.
+        long endOffset = Math.max(checkpointedEndOffset, Math.min(liveLogStartOffset, row.length()));
         return endOffset > attributedLength ? endOffset : 0;
     }
 

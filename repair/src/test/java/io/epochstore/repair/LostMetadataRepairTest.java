@@ -29,6 +29,7 @@ import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -264,6 +265,33 @@ class LostMetadataRepairTest {
                                     fixture.owner.container(), new WriterKey(segmentId, fixture.writer.key.writerId()))
                             .lastSequence())
                     .isEqualTo(1);
+        });
+    }
+
+    /** The live log proves the length, and no object has the writer's second append or its later row. */
+    @Test
+    void writerWhoseLaterAppendIsLostWithItsRowIsRefusedAfterAReopening() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            Set<String> earlierKeys = Set.copyOf(cluster.getObjects().keySet());
+            fixture.appendText("bbb");
+            fixture.collectGarbage();
+            fixture.appendWithNewWriter(fixture.segmentId, "ccc");
+            fixture.owner.process().kill();
+            cluster.getObjects()
+                    .keySet()
+                    .removeIf(key -> !earlierKeys.contains(key) && key.matches(".*/(table|pack)/.*"));
+            fixture.repairOnce();
+            fixture.commitDecision(
+                    new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+            Container owner = fixture.owner.container();
+            SegmentInfo segment = cluster.await(owner.listSegments("", "", 10)).getFirst();
+            assertThat(segment.length()).isEqualTo(9);
+
+            assertThatThrownBy(() -> cluster.openWriter(
+                            owner, new WriterKey(segment.segmentId(), fixture.writer.key.writerId())))
+                    .hasMessageContaining("sequence");
         });
     }
 
