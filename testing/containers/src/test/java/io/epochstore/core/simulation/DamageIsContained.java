@@ -41,9 +41,11 @@ final class DamageIsContained implements Invariant {
             List<String> keys = listNamedCopies(key, report.message());
             String condition = matcher.group(2);
             Predicate<String> wasLost = copy -> losses.contains(new ObjectLost(copy));
-            Predicate<String> explainsReport =
-                    copy -> (!report.serving() && condition.equals("missing") && wasLost.test(copy))
-                            || hasFailedRead(reads, report, copy, condition);
+            // A losing contender's delayed PUT can create a lost epoch record again.
+            boolean reportsLoss =
+                    condition.equals("missing") || report.message().contains("replaces a lost record");
+            Predicate<String> explainsReport = copy -> (!report.serving() && reportsLoss && wasLost.test(copy))
+                    || hasFailedRead(reads, report, copy, condition);
             // The first copy of a log chunk may never have been written. Then each of the others needs a fault.
             boolean otherCopiesFailed = keys.stream().anyMatch(explainsReport)
                     && keys.stream().filter(copy -> !copy.equals(key)).allMatch(explainsReport.or(wasLost));
