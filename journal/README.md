@@ -21,6 +21,8 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [A log on two of three buckets](decisions/log-quorum.md)
 - [Confirming reads by log commits](decisions/read-confirmation.md)
 - [A witness outside the store](decisions/witness.md)
+- [Peers as the witness during an outage of ZooKeeper](decisions/witness-peers.md)
+- [The promises that had become weaker](decisions/promises-of-format-8.md)
 - [Fence leases and write sets](decisions/fence-leases-and-write-sets.md)
 - [The commit cycle](decisions/commit-cycle.md)
 - [Histories](decisions/histories.md)
@@ -39,6 +41,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Fair shares of a node](decisions/tenant-fairness.md)
 - [Sharing the client's threads and buffer](decisions/client-fairness.md)
 - [The metadata path under attributes](decisions/metadata-path.md)
+- [Large range deletions](decisions/pending-deletions.md)
 - [Pacing background uploads](decisions/upload-pacing.md)
 - [Many prefix subscriptions on one node](decisions/prefix-sessions.md)
 
@@ -92,6 +95,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Placement by measured capacity](decisions/measured-capacity.md)
 - [One verdict on overloaded nodes](decisions/one-overload-verdict.md)
 - [The cost of an inherited log](decisions/inherited-log.md)
+- [A node that inherits thousands of containers](decisions/many-takeovers.md)
 
 ### CPU and latency
 
@@ -134,6 +138,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Consumer groups](decisions/kafka-groups.md)
 - [The speed of Kafka producers](decisions/kafka-produce.md)
 - [Many producers on many partitions](decisions/kafka-producer-states.md)
+- [What expires in a Kafka topic](decisions/kafka-expiry.md)
 - [How a running consumer learns of a restore](decisions/kafka-leader-epochs.md)
 
 ### Test methods
@@ -185,6 +190,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [The independent check](experiments/independent-check.md)
 - [The regression scripts on 0.3.0](experiments/regression-scripts-0.3.md), [simulations, mutants and builds](experiments/final-checks-0.3.md)
 - [The independent check of 0.3.0](experiments/independent-check-0.3.md)
+- [What checked format 11](experiments/checks-of-format-11.md)
 
 ### What reviews found
 
@@ -197,7 +203,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Review of the checks that changed after d1486607](experiments/changed-checks-review.md)
 - [Checks that changed with format 6](experiments/changed-checks-of-format-6.md)
 - [Review of the checks that changed for version 0.3.0](experiments/changed-checks-0.3.md)
-- [Review of the changed checks since fd33aaf6](experiments/changed-checks-format-10.md)
+- [Review of the changed checks since fd33aaf6](experiments/changed-checks-format-10.md), and [since 7e32b771](experiments/changed-checks-format-11.md)
 
 ### Design reviews
 

@@ -7,3 +7,7 @@
 - **Rejected.** Trusting the epoch of every client. One that commits a constant 0 would return to the restore's offset at each start, for good. So only those of the Java client and librdkafka count.
 - **Limit.** A stale position without an epoch is accepted once the partition has grown beyond it.
 - **Test.** `GroupSimulationTest.positionAmongLostRecordsIsLoweredIfItIsCommittedAfterTheRestore`.
+
+**A gap in the fix.** An independent model tester restored a backup that lacked the topic, and created it again. The partition had no trace of lost records, so a stale commit was stored unchanged.
+A commit with a leader epoch is now also lowered if its topic may have had a predecessor. One without an epoch is not, since operators set offsets before the records arrive.
+The test is `GroupSimulationTest.consumersOffsetInAnEarlierTopicOfTheNameIsLowered`.

@@ -15,3 +15,6 @@
 
 - **Tests.** `LostMetadataRepairTest.writerThatResumesAfterAReopeningStoresNoAppendTwice` and `writerResumesAfterAReopeningIfTheLostCheckpointHadNoAppendToItsSegment`.
   `writerWhoseOnlyRowIsLostStoresNoAppendTwiceAfterAReopening` is an expected failure.
+
+**A gap in the fix.** An independent model tester stored a resend twice although the writer's earlier row had survived: its later appends were truncated and collected, and only readable bytes counted as possibly the writer's.
+All bytes below the live log now count. The first attempt added only the truncated ones, and failed, since the repair had lost the truncation too. The test is `LostMetadataRepairTest.writerWhoseLaterAppendIsLostWithItsRowIsRefusedAfterAReopening`.

@@ -79,3 +79,6 @@ At 4fd9993c, seed 637 failed in the same way with 14 s, after a move back 3 ms l
 Both moves evidently had waited for the container to settle, and both calls opened a writer, which takes two attempts and did not fit in the 200 ms before the handoff.
 A move that had waited then let the new owner serve for 1 s first, which only narrowed the race. The controller now marks a suspect, and a node that has returned from a store
 failure, in the same write that takes its containers or readmits it, and a move checks that mark inside its compare-and-set. The wait is gone. Seeds 1 to 700 pass, and 250 more of `LOG_PUT_FAILURE`.
+
+**Seed 1517 at 7681bf94** was a gap in `DamageIsContained`. The injector lost an epoch record, and a losing contender's PUT created it again. The takeover rightly reported that it replaces a lost record,
+which the invariant accepted only in the wording "missing". It now accepts that report for a lost key, within the same limit on its age.

@@ -4,7 +4,34 @@ One verdict for each fault, limit and gap that the journal, the documents and th
 from the bug files, the tests and the commits; "reproduced in a test" refers to the linked expected failure. "Not tried" means that no attempt to reproduce or fix the entry is
 recorded since that commit. A missing feature is no bug. [Another table](closed-bugs-of-0.2.md) names the tests of the losses and hangs of version 0.2.0.
 
-The [known issues](../../docs/known-issues.md) are the current list of open bugs. This first table has the verdicts of format 10 on the recorded losses and wrong answers, and replaces the rows of the second where they differ.
+The [known issues](../../docs/known-issues.md) are the current list of open bugs. Each of the three tables replaces the rows of the later ones where they differ. The first has the verdicts of format 11, and the second those of format 10.
+
+| Entry | Verdict |
+|---|---|
+| A rollback while ZooKeeper is late; a paused owner after lost seals; MinIO's overwritten seal | Fixed by [peers](../decisions/witness-peers.md). [Open](bug-paused-owner-without-witness.md) for a node that reaches nobody, and after a loss of ZooKeeper's data |
+| An outdated store with an empty ZooKeeper; a test cluster on a snapshot | Fixed for the source of a move, and beside an added bucket. [The rest cannot be told apart](bug-snapshot-at-original-endpoint.md) |
+| Unsafe stores behind a proxy | [Fixed for MinIO](bug-proxy-hides-distributed-minio.md). Not tried for SeaweedFS, or for MinIO's moves between pools |
+| Lifecycle rules of an accepted bucket | [Open](bug-accepted-bucket-rule-unchecked.md); options assessed, none built |
+| A paused owner in a retired bucket | Fixed for commits, [open](bug-delayed-deletion-after-repair.md) for a DELETE that was sent |
+| A step of all clocks without a record | [Fixed](bug-shared-clock-error.md) for the upgrade. Impossible for a copy |
+| `repair` omits a segment without a trace; damage that the status omits | Impossible, by analysis: no object differs |
+| A prune reads the holds of the original, [misses a promotion](bug-prune-sweeps-promoted-cluster.md) or [a repair](bug-prune-drops-backup-before-lost-rows.md) | [Fixed](bug-prune-reads-holds-of-original.md). [Open](bug-read-only-restore-has-no-lease.md) for a read-only restore |
+| A corrupt last catalog; damage outside the recheck | The first is [fixed](bug-damaged-catalog-ends-repository.md). The second is [open](bug-repository-damage-spoils-later-backups.md), and needs parity |
+| A delayed `DeleteTopics`; a consumer that does not validate | [Partly fixed](bug-kafka-delayed-deletion-deletes-later-topic.md); [tried and failed](bug-kafka-running-consumer-skips-records.md) |
+| A prefix consumer misses a collected segment; an append behind a mismatched resend | [Fixed](bug-prefix-consumer-misses-collected-segment.md); [fixed](bug-mismatch-refusal-ends-at-takeover.md) |
+| Resends after a reopening; with an equal checksum | [Fixed unless every trace is lost](bug-reopened-segment-stores-resend-twice.md); [open](bug-resend-with-equal-checksum.md), none built |
+| A deleted segment returns; a short lost journal tail | Open. By analysis, the [first](bug-deleted-segment-returns-suspended.md) needs a second copy of the tables, and the [second](bug-repair-needs-reported-key.md) the witness |
+| Outdated attributes of a recovered segment; needless suspensions; a lost checkpoint of format 1 or 2 | [Fixed](bug-recovery-after-repair-is-outdated.md); [partly fixed](bug-repair-suspends-intact-segments.md); [fixed](bug-lost-checkpoint-without-appends.md) |
+| Corruption in the owner's memory; the heap with all budgets full; the lookup that differed between two old commits | Not tried |
+| A damaged table block; a stalled large request; an unreadable object | [Fixed](bug-damaged-block-stops-mutations.md), but not for [a lost chunk](bug-lost-table-chunk-stops-mutations.md); [fixed](bug-stalled-large-request-exhausts-budget.md); [reported](bug-unreadable-object-hangs-requests.md) |
+| A full store; MinIO's lock | [Tried and failed](bug-full-store-cannot-be-freed.md); [shortened by a setting of MinIO](bug-minio-lock-delays-takeover.md) |
+| A bucket's outage; no takeover without ZooKeeper; hundreds of takeovers | Open. They need [replication](bug-bucket-outage-stops-takeovers.md), are [unsafe](bug-no-takeover-without-zookeeper.md), and need [fewer probes of losses](bug-concurrent-takeovers-exceed-bound.md) |
+| A slow ZooKeeper; a restart of all nodes; a relocation through a port forward | Fixed for [an ensemble](bug-slow-zookeeper-repeats-failovers.md), but not for [one server](bug-slow-standalone-zookeeper-delays-failover.md); [faster](bug-repeated-crashes-exceed-call-bound.md); [fixed](bug-relocate-through-port-forward.md) |
+| A route of a lost assignment | [Partly fixed](bug-route-of-lost-assignment.md); the rest was built and undone |
+| One client delays all others | Fixed for [handshakes](bug-handshakes-delay-new-connections.md), and partly for [uploads](bug-slow-uploads-delay-large-appends.md) and [large requests](bug-large-requests-exclude-small-ones.md) |
+| Gaps in the audit log | Fixed for [Kafka](bug-kafka-audit-omits-changes.md) and the HTTP port. No node can observe or authenticate a command that writes to the store |
+| Leads | Fixed: [failing GETs in log buckets](bug-failing-gets-hold-compaction-memory.md), and [a desynchronized sequence](bug-kafka-sequence-desynchronization.md). Not reproduced: Netty's leaks, the append of 51 s, a missed takeover between two outages, and failures without compact object headers. Not tried: the repair that never ended, and the leaked table chunk |
+| Gaps in the verifier; mutants | [Extended, and rerun](../experiments/checks-of-format-11.md) |
 
 | Entry | Verdict |
 |---|---|

@@ -1,0 +1,49 @@
+# What checked format 11
+
+## Testers
+
+Six independent model testers used real processes. The machine had a load of 100 to 170 on 32 cores, so their timings are inconclusive.
+
+| Code | Part | Finds |
+|---|---|---|
+| 7e32b771 | Core, with a record of all calls | 5, none a loss. Six histories had 1.6 million calls and 252 faults, and no byte was lost, changed or repeated. Three exceeded the bound of 30 s, by up to 69 s |
+| 7e32b771 | Clients and Kafka | 5. Restarted librdkafka groups skipped records after a restore |
+| 7e32b771 | Backup, repair and upgrades | 9, of which four lost data |
+| 707cbb8c | Peers and store identity | 5, of which [three were regressions](../bugs/bug-peer-witness-reduced-availability.md) |
+| accde762 | Format 11, repair and Kafka | 3, of which [one was a regression](../bugs/bug-burst-of-prefixes-gets-false-errors.md) |
+| 40043919 | Parity and the control plane | 2, of which [one regression is open](../bugs/bug-silent-second-connection-delays-failover.md) |
+
+Of the 29, that regression is open, and the limit of 4,096 unacknowledged appends is documented instead of enforced: raw clients that never acknowledge would break.
+No tester has tried the pending deletions, the later changes to backups and to the listener, or the fixes of the last ten finds.
+
+An independent checker that infers a writer's last sequence from `SEQUENCE_GAP` must exempt a generation with an unresolved `RESEND_MISMATCH`, on any node.
+
+## The verifier
+
+`verify faults` now runs on default settings, with attributes, a prefix consumer, holds, undo and erasure. Its new checks fail on broken histories in `CheckReportTest`.
+On real processes it caught the mutants `scrub-keeps-packs`, `removal-ignores-hold` and `prefix-ignores-discovery-mark`. It missed `checkpoint-keeps-deleted-attributes`, since it deletes no attribute,
+and `prefix-hides-truncation`, whose effect it then tolerated. That tolerance is removed, and the mutant was not rerun. The benchmark still has no grace period by default.
+
+## Mutants
+
+A mutant's named test now also runs on the original. Of the first 159 on 7e32b771, eight were not caught:
+
+| Mutant | Why | Change |
+|---|---|---|
+| `lease-never-expires`, `lease-ignores-wall-clock`, `lease-survives-reconnection` | The bucket's time ended the lease anyway | The tests also run with a stopped store clock |
+| `unrevoked-epoch-gets-short-wait` | Only the wait of a repair was measured | That of a contender is too |
+| `retention-ignores-repair` | A second rule refused the truncation | A test of a repair that loses no operation |
+| `commit-time-steps-back` | No seed had failed after 20 minutes | It names `RetentionTest` |
+| `lease-starts-at-response` | It did not compile | Corrected |
+| `witness-ignores-reconnection` | Not traced | None |
+
+## Cost
+
+Three alternating runs of `fleet-slice` on a separate machine, in MB per CPU-second, with the p99 in ms:
+
+| Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 1519fd35 | 169.6, 363 | 199.0, 330 | 203.4, 325 |
+| b20676c2 | 193.8, 327 | 193.8, 334 | 189.0, 334 |
+
+The medians give 0.97. The host was contended in the first two runs of 1519fd35, and the third pair gives 0.93. `three-years-slow` passed at f3d42bf9.
