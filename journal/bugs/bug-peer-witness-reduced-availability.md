@@ -10,8 +10,12 @@
 | With silent members and one added bucket down, no replacement joined | The check of all positions waited for that bucket | The join proceeds, and the witness guards each takeover | None; the tester's script passes |
 | A snapshot served 10 of 60 bytes if a listing took over 4 s | The check of generations omitted that bucket | With an empty ZooKeeper, it waits for the listing | None; the tester's script passes |
 | `inspect` refused `generation/V1` | It had no case for that key | It has one | None; the tester's script passes |
-| 11 of 2,000 seeds exceeded the bound of a takeover | Each queued takeover waited 0.5 s for a dead peer | After one timeout, a contender waits only for as many peers as have answered since | `TakeoverIsBounded`, in the seeds of CI |
+| 11 of 2,000 seeds exceeded the bound of a takeover | Each queued takeover waited 0.5 s for a dead peer | For 5 s after a timeout, a contender waits only for as many peers as have answered since | `TakeoverIsBounded`, in the seeds of CI |
 
 **Wrong guess.** The first fix of the join asked the buckets' monitors, which do not run before a node has joined, and so changed nothing.
+
+A model reviewer then saw that the count of responsive peers never expired, so that a takeover days later could skip them. The 5 s fix that, without a test.
+
+**Cost.** While the next epoch's bucket is unreachable from an owner, or an added bucket from a joining node, those two checks give no more protection than before the fixes.
 
 **Remains.** A node that pauses during an outage of ZooKeeper, and reaches fewer than half of its peers, waits. Its responses equal those of a paused owner whose takeover the store has lost.

@@ -96,3 +96,21 @@ These were not restored:
 - **The simulated ensemble.** Its delay still follows the response, so only the standalone model can fail a slow write.
 - **A repair that needs the repeated edits.** The new case checks the stored record, and not a repair's result.
 - **`FenceLeaseTest`, `verify faults` and `CorruptResponse`** were not part of this change.
+
+## Changed after this review
+
+A model that wrote none of these changes read the diff from `296cdd2d` to `8f845706`. It ran nothing. Tests that were only added are not listed.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `RoutingFailoverTest` | The return to an older route after its successor's node has left is now an expected failure, and the offset is no longer asserted | **Weaker.** The fix was undone, and [the bug](../bugs/bug-route-of-lost-assignment.md) is open |
+| `FenceLeaseTest` | Adds a takeover without a revocation and a count of reads. Records only the first CREATE of each key | **Weaker in one detail:** a repeated CREATE by a repair no longer fails `hasSize(2)`. Otherwise stricter |
+| `DamageIsContained` | Accepts "it replaces a lost record", as it accepts "missing" | As strict. The old check rejected a true report (seed 1517). That key must have been lost, the container must not serve, and the bound on staleness remains. It does not verify that a contender created the record again |
+| `QueryLimiterTest` | A connection's only query is refused after 17,814 queries instead of 15,420 | As strict, for the product's new limit. Both limits are asserted exactly |
+| `ListenerMemoryTest` | 36 stalled requests instead of 39, for the larger reserve | As strict. It still requires exactly one eviction |
+| `StoreIdentityTest` | Asserts the conflict's cause and the original's content while the snapshot's node runs. Repeats `acceptRestore` after an unknown outcome | Stricter. The repetition is as strict, since it now requires a confirmation |
+| `RecoverableBytesRepairTest` | Reads the recoverable bytes before the decision too. Expects exactly the attribute of a lost origin instead of none | Stricter, and as strict |
+| `FailoverScenarioTest`, `SimulatedZooKeeper` | Requires at least one failover, and adds a standalone server | Stricter. At 3.5 s, the new standalone case must pass only with seeds 1 and 2; seeds 0 to 11 together are an expected failure |
+| `BackupSimulation`, `model/backup.pml`, `RandomConfig` | Add refused pins, repeated versions and deferred deletions | Stricter |
+| `CompactionTest`, `HeapBoundsTest`, `CoordinatorTest`, `RepositoryFormatTest`, `PrefixesSkipNothing`, `InjectedDamage`, mutant `omit-record-repetition` | Tighter bounds, exact values, a further requirement, a random flip only in blocks or the first index, and a smaller mutation | Stricter |
+| `BackupTest`, `PinLeaseTest`, `EvictingBudgetTest`, `FrameConnectionTest`, `CallMemoryTest`, `AttributeLoadTest`, mutant `lease-starts-at-response` | Follow changed signatures or extract methods | As strict |

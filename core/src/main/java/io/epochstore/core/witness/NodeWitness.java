@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,9 @@ public final class NodeWitness implements Witness, AutoCloseable {
     /** A reconnection takes fewer attempts, and is not worth a line for each container. */
     private static final int LOGGED_ATTEMPT = 30;
 
+    /** A peer that was silent earlier may since have received positions. */
+    private static final Duration PEER_TIMEOUT_VALIDITY = Duration.ofSeconds(5);
+
     private final WitnessStore store;
     private final WitnessPeers peers;
     private final PeerQuorum quorum;
@@ -41,7 +46,11 @@ public final class NodeWitness implements Witness, AutoCloseable {
     /** How many peers have answered the latest revocation that timed out, or a later one. Queued takeovers must not each wait for a dead peer. */
     private final AtomicInteger responsivePeerCount = new AtomicInteger(Integer.MAX_VALUE);
 
+    private final Clock clock;
+    private volatile long peerTimeoutNanos;
+
     private NodeWitness(WitnessStore store, WitnessPeers peers, Environment environment, LongSupplier storeClock) {
+        this.clock = environment.clock();
         this.store = store;
         this.peers = peers;
         this.quorum = new PeerQuorum(peers);
@@ -115,6 +124,7 @@ public final class NodeWitness implements Witness, AutoCloseable {
             CompletableFuture<?> revokedInPeers = revokeInPeers(epoch, held, responseCount);
             Revocation revocation = revokeEpoch(epoch, own -> own.epoch() == epoch, tasks);
             if (!tasks.awaitCompletion(revokedInPeers, PeerQuorum.TIMEOUT)) {
+                peerTimeoutNanos = clock.nanoTime();
                 responsivePeerCount.set(responseCount.get());
             }
             TakeoverHint position = requireNonNull(held.get()).merge(revocation.position());
@@ -131,7 +141,9 @@ public final class NodeWitness implements Witness, AutoCloseable {
                     response.getOrDefault(containerId, WitnessRecord.EMPTY).position(), TakeoverHint::merge);
             exchangeRecords(restoreCount, revocation).ifPresent(mergeResponse);
             var responsivePeersAnswered = new CompletableFuture<Void>();
-            int expectedCount = responsivePeerCount.get();
+            int expectedCount = clock.nanoTime() - peerTimeoutNanos < PEER_TIMEOUT_VALIDITY.toNanos()
+                    ? responsivePeerCount.get()
+                    : Integer.MAX_VALUE;
             CompletableFuture<?> quorumAnswered = quorum.sendRevocations(restoreCount, revocation, response -> {
                 mergeResponse.accept(response);
                 int count = responseCount.incrementAndGet();

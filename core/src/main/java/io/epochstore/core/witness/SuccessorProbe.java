@@ -24,7 +24,7 @@ public final class SuccessorProbe {
 
     /**
      * Throws {@link FencedException} if the epoch after {@code epoch} has been claimed. Blocks for one round of GETs, or until the bucket of that
-     * epoch's record counts as unreachable: commits must not depend on it, and no takeover can claim the epoch meanwhile.
+     * epoch's record counts as unreachable: commits must not depend on it. Only seals and fences then stop this owner.
      */
     public static void throwIfSuperseded(
             ContainerStore store, Scheduler scheduler, long epoch, ContainerWitness witness) {
