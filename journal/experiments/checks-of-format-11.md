@@ -37,6 +37,14 @@ A mutant's named test now also runs on the original. Of the first 159 on 7e32b77
 | `lease-starts-at-response` | It did not compile | Corrected |
 | `witness-ignores-reconnection` | Not traced | None |
 
+Of the other 68 on f4168447, 56 were caught. `merge-releases-unmoved-extents` ends in an exception instead of an invariant, which does not count. In all, 213 of 225 were caught.
+These had no result on f4168447 when the run's time ended: `ignore-restored-object`, `marker-ignores-grace`, `peer-position-ignored`, `prefix-drops-evicted-commit`, `publish-after-other-backup`, `retention-uses-replaced-policy`,
+`skip-fences`, `skip-suspect-interval`, `third-bucket-skips-lease-wait`, `unreachable-is-sealed` and `witness-ignores-reconnection`.
+
+## The testers' earlier scripts
+
+On 0e90e667, 83 of the 85 passed, on a loaded machine. The takeover without ZooKeeper is open. The burst on equal nodes drained after 104 s there, against an ideal 35, and passed in one later run on f4168447 with cores of its own.
+
 ## Cost
 
 Three alternating runs of `fleet-slice` on a separate machine, in MB per CPU-second, with the p99 in ms:
