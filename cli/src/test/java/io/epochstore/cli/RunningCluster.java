@@ -96,6 +96,11 @@ public record RunningCluster(LocalCluster processes, EpochstoreClient client) im
     @Override
     public void close() {
         client.abort();
+        closeProcesses(processes);
+    }
+
+    /** Closes {@code processes}, and asserts that none has exited unexpectedly. */
+    public static void closeProcesses(LocalCluster processes) {
         List<String> unexpectedExits = processes.describeUnexpectedExits();
         processes.close();
         assertThat(unexpectedExits).isEmpty();

@@ -2,6 +2,7 @@ package io.epochstore.cli.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.cli.RunningCluster;
 import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.FaultAction;
@@ -72,9 +73,7 @@ class KafkaAnswersTest {
 
     @AfterAll
     static void stopCluster() {
-        List<String> unexpectedExits = cluster.describeUnexpectedExits();
-        cluster.close();
-        assertThat(unexpectedExits).isEmpty();
+        RunningCluster.closeProcesses(cluster);
     }
 
     /** The proof of the end outlasts the first fetch, and the partition then grows beyond the offset. */

@@ -61,11 +61,7 @@ class KafkaLimitsTest {
         cluster.startNodes();
         String address = cluster.getNodeAddresses().getFirst();
         clients = new KafkaClients(address);
-        try (EpochstoreClient client = EpochstoreClient.connect(address)) {
-            metricsUri = URI.create(
-                            client.getAdmin().getNodeStatus(address).join().getStatusUrl())
-                    .resolve("/metrics");
-        }
+        metricsUri = KafkaMemoryTest.findMetricsUri(address);
     }
 
     @AfterAll

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
+import io.epochstore.cli.RunningCluster;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.FaultAction;
@@ -60,11 +61,7 @@ class KafkaMemoryTest {
         cluster.startNodes();
         String address = cluster.getNodeAddresses().getFirst();
         clients = new KafkaClients(address);
-        try (EpochstoreClient client = EpochstoreClient.connect(address)) {
-            metricsUri = URI.create(
-                            client.getAdmin().getNodeStatus(address).join().getStatusUrl())
-                    .resolve("/metrics");
-        }
+        metricsUri = findMetricsUri(address);
     }
 
     @AfterEach
@@ -72,9 +69,7 @@ class KafkaMemoryTest {
         for (RawKafkaConnection connection : connections) {
             connection.close();
         }
-        List<String> unexpectedExits = cluster.describeUnexpectedExits();
-        cluster.close();
-        assertThat(unexpectedExits).isEmpty();
+        RunningCluster.closeProcesses(cluster);
     }
 
     /** Each unread response keeps its charge until its connection is evicted. */
@@ -224,6 +219,14 @@ class KafkaMemoryTest {
 
     private double readMetric(String seriesPattern) throws IOException {
         return sumMetrics(metricsUri, seriesPattern);
+    }
+
+    static URI findMetricsUri(String address) {
+        try (EpochstoreClient client = EpochstoreClient.connect(address)) {
+            return URI.create(
+                            client.getAdmin().getNodeStatus(address).join().getStatusUrl())
+                    .resolve("/metrics");
+        }
     }
 
     static double sumMetrics(URI metricsUri, String seriesPattern) throws IOException {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Resources;
+import io.epochstore.cli.RunningCluster;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
@@ -99,9 +100,7 @@ class KafkaNodeTest {
     @AfterAll
     static void stopCluster() {
         segments.abort();
-        List<String> unexpectedExits = cluster.describeUnexpectedExits();
-        cluster.close();
-        assertThat(unexpectedExits).isEmpty();
+        RunningCluster.closeProcesses(cluster);
     }
 
     /** One commit for each request would take 50 commit intervals. */

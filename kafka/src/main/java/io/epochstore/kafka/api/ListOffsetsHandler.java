@@ -1,14 +1,9 @@
 package io.epochstore.kafka.api;
 
-import io.epochstore.kafka.partition.Partition;
 import io.epochstore.kafka.partition.PartitionReader;
 import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
-import io.grpc.Deadline;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -21,9 +16,6 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 record ListOffsetsHandler(BrokerContext context) {
     private static final long LATEST = -1;
     private static final long EARLIEST = -2;
-    private static final Duration TIMEOUT = Duration.ofSeconds(20);
-
-    private record Item(String topicName, ListOffsetsPartition query, ListOffsetsPartitionResponse answer) {}
 
     ListOffsetsResponseData handleRequest(Request request) {
         ListOffsetsRequestData body = request.parseBody(ListOffsetsRequestData::new);
@@ -36,38 +28,25 @@ record ListOffsetsHandler(BrokerContext context) {
                         ListOffsetsTopic::name,
                         topic -> topic.partitions().stream().mapToInt(ListOffsetsPartition::partitionIndex)));
         var response = new ListOffsetsResponseData();
-        List<Item> items = new ArrayList<>();
+        var queries = new PartitionQueries(context, request, resolver);
         for (ListOffsetsTopic topic : body.topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(topicResponse);
             for (ListOffsetsPartition query : topic.partitions()) {
-                topicResponse
-                        .partitions()
-                        .add(new ListOffsetsPartitionResponse().setPartitionIndex(query.partitionIndex()));
-                items.add(
-                        new Item(topic.name(), query, topicResponse.partitions().getLast()));
+                ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse().setPartitionIndex(query.partitionIndex());
+                topicResponse.partitions().add(answer);
+                queries.addQuery(topic.name(), query.partitionIndex(), reader -> fillAnswer(reader, query, answer), answer::setErrorCode);
             }
         }
-        Deadline deadline = BrokerContext.createDeadline(TIMEOUT);
-        context.mapInParallel(request, BrokerContext.MAX_CONCURRENT_LOOKUPS, items, item -> {
-            try {
-                Partition partition =
-                        resolver.getPartition(item.topicName(), item.query().partitionIndex());
-                PartitionReader reader = context.openReader(request, partition, deadline);
-                ListOffsetsPartitionResponse answer =
-                        findOffset(reader, item.query().timestamp(), item.answer());
-                int clientEpoch = item.query().currentLeaderEpoch();
-                return clientEpoch <= LeaderEpochs.NONE || answer.offset() < 0
-                        ? answer
-                        : answer.setLeaderEpoch(reader.findEpoch(answer.offset(), clientEpoch));
-            } catch (RuntimeException failure) {
-                return item.answer()
-                        .setErrorCode(context.mapPartitionFailure(request, item.topicName(), failure)
-                                .error()
-                                .code());
-            }
-        });
+        queries.runQueries();
         return response;
+    }
+
+    private static void fillAnswer(PartitionReader reader, ListOffsetsPartition query, ListOffsetsPartitionResponse answer) {
+        long offset = findOffset(reader, query.timestamp(), answer).offset();
+        if (query.currentLeaderEpoch() > LeaderEpochs.NONE && offset >= 0) {
+            answer.setLeaderEpoch(reader.findEpoch(offset, query.currentLeaderEpoch()));
+        }
     }
 
     private static ListOffsetsPartitionResponse findOffset(
