@@ -78,6 +78,14 @@ public final class BackupSimulation {
         TestSite.runScenario(seed, site -> new BackupSimulation(site).runPhases());
     }
 
+    /** The parity of a table chunk corrects the one wrong bit of a response in {@link #runSeed}. */
+    static void runSeedWithUncorrectableResponses(long seed) {
+        TestSite.runScenario(seed, site -> {
+            site.store.enableUncorrectableCorruption();
+            new BackupSimulation(site).runPhases();
+        });
+    }
+
     private void runPhases() {
         source.addBuckets(
                 BucketRecord.Role.LOG, TestCluster.listBucketNames("log", choices.drawElement(List.of(0, 0, 1, 3))));

@@ -13,4 +13,12 @@ class BackupSimulationTest {
         SeedRunner.assertNoFailures(SeedRunner.findFailures(
                 "seed", LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT), BackupSimulation::runSeed));
     }
+
+    @Test
+    void invariantsHoldWithUncorrectableResponses() {
+        SeedRunner.assertNoFailures(SeedRunner.findFailures(
+                "seed",
+                LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT / 3),
+                BackupSimulation::runSeedWithUncorrectableResponses));
+    }
 }

@@ -558,12 +558,12 @@ class BackupTest {
         runScenario(fixture -> {
             fixture.cluster.createBackup();
             Backup latest = fixture.cluster.createBackup();
-            String catalogKey = "/catalog/V"
+            String catalogAndCopyPattern = ".*/catalog(-copy)?/V"
                     + fixture.site.snapshotRepository().readCatalog().number();
-            var catalogFaultCount = new AtomicInteger(6);
+            List<Backup> selections = new ArrayList<>();
             var sourceFaultCount = new AtomicInteger(4);
             fixture.site.store.setFaultInjector(request -> request.operation() == Operation.READ
-                            && ((request.key().endsWith(catalogKey) && catalogFaultCount.getAndDecrement() > 0)
+                            && ((request.key().matches(catalogAndCopyPattern) && selections.isEmpty())
                                     || (request.key().contains("/sources/") && sourceFaultCount.getAndDecrement() > 0))
                     ? new StoreFault.ReportAbsent()
                     : new StoreFault.None());
@@ -572,7 +572,10 @@ class BackupTest {
                 Repository repository = host.openRepository();
                 try (var lease = ReaderLease.acquire(
                         repository,
-                        () -> repository.readIntactCatalog().backups().getLast(),
+                        () -> {
+                            selections.add(repository.readIntactCatalog().backups().getLast());
+                            return selections.getLast();
+                        },
                         1,
                         Duration.ofMinutes(1))) {
                     return lease.getBackup();
@@ -582,6 +585,7 @@ class BackupTest {
                     "prune",
                     host -> host.openRepository().getSources().listSources().size());
 
+            assertThat(selections.getFirst()).isNotEqualTo(latest);
             assertThat(selected).isEqualTo(latest);
             assertThat(sourceCount).isOne();
         });

@@ -22,11 +22,11 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * One damaged object, and what it held, which bounds what a repair may lose.
+ * One damaged object, and what it held, which bounds what a repair may lose. Of a table chunk, only the lost blocks count.
  *
  * @param heldBytes by segment id
  * @param describedSegmentIds the segments of which it held an operation, a row, or the mark of stored bytes
- * @param boundedSegmentIds those whose segment row would lie between the first and the last row of a table chunk
+ * @param boundedSegmentIds those whose segment row would lie within the bounds of the lost blocks of a table chunk
  * @param metadata whether rows or operations may be lost, and not only payloads
  */
 record InjectedDamage(
@@ -61,7 +61,15 @@ record InjectedDamage(
                 new HashSet<>(),
                 TreeRangeSet.create(),
                 key instanceof TableKey || index < getHeaderBytes(content));
-        damage.addContent(content, decoder);
+        if (key instanceof TableKey tableKey && content instanceof ObjectDecoder.TableContent table) {
+            damage.addRows(
+                    table.rows(),
+                    TableFixture.findAffectedRows(
+                            RepairCluster.CLUSTER.clusterId(), tableKey, bytes, kind == Kind.DELETE ? bytes.length : index),
+                    decoder);
+        } else {
+            damage.addContent(content);
+        }
         if (kind == Kind.DELETE) {
             cluster.getObjects().remove(keyText);
         } else {
@@ -85,7 +93,7 @@ record InjectedDamage(
                 : 0;
     }
 
-    private void addContent(Record content, ObjectDecoder decoder) {
+    private void addContent(Record content) {
         switch (content) {
             case ObjectDecoder.ChunkContent chunk ->
                 chunk.extents()
@@ -97,14 +105,17 @@ record InjectedDamage(
                         addBytes(append.segmentId(), append.offset(), append.getEndOffset());
                     }
                 });
-            case ObjectDecoder.TableContent table -> {
-                table.rows().forEach(row -> addRow(row, decoder));
-                boundedSegmentIds.add(Range.closed(
-                        toSegmentBound(table.rows().getFirst()),
-                        toSegmentBound(table.rows().getLast())));
-            }
             default -> {}
         }
+    }
+
+    /** The index has only the last key of each block, so the bounds of a block start at the previous row. */
+    private void addRows(List<DecodedRow> rows, Range<Integer> lostIndexes, ObjectDecoder decoder) {
+        int firstIndex = lostIndexes.lowerEndpoint();
+        int lastIndex = lostIndexes.upperEndpoint();
+        rows.subList(firstIndex, lastIndex + 1).forEach(row -> addRow(row, decoder));
+        boundedSegmentIds.add(Range.closed(
+                toSegmentBound(rows.get(Math.max(0, firstIndex - 1))), toSegmentBound(rows.get(lastIndex))));
     }
 
     /** Returns the segment id of {@code row}, or a value below or above all ids if it is in another table. */

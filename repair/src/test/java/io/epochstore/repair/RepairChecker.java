@@ -287,7 +287,7 @@ final class RepairChecker {
                         object.metadata() && object.describedSegmentIds().contains(segment.segmentId));
     }
 
-    /** After its marking, only the absence of a row proves a deletion. A lost chunk that could have had the row ends that proof. */
+    /** After its marking, only the absence of a row proves a deletion. A lost block that could have had the row ends that proof. */
     private boolean isAdoptedWithoutProof(ModelSegment segment) {
         return reports.stream()
                         .flatMap(report -> report.lostAndFound().stream())

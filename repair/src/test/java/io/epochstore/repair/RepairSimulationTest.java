@@ -32,6 +32,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,8 +69,8 @@ class RepairSimulationTest {
 
     /** In these histories, a pack has bytes of a deleted segment that no row mentions any more. */
     @ParameterizedTest
-    @ValueSource(longs = {3016, 3059})
-    void lostTableChunkHidesOnlyTheDeletionsWithinItsBounds(long seed) {
+    @CsvSource({"3016, DELETE", "3016, FLIP_RANDOM_BYTE", "3059, DELETE", "3059, FLIP_RANDOM_BYTE"})
+    void lostTableChunkHidesOnlyTheDeletionsWithinItsBounds(long seed, InjectedDamage.Kind kind) {
         List<String> keys = new ArrayList<>();
         RepairCluster.runScenario(seed, cluster -> {
             runHistory(cluster, seed);
@@ -85,7 +86,7 @@ class RepairSimulationTest {
                     checkRepair(
                             cluster,
                             history,
-                            InjectedDamage.inject(cluster, key, InjectedDamage.Kind.DELETE),
+                            InjectedDamage.inject(cluster, key, kind),
                             UnaryOperator.identity());
                 }));
     }

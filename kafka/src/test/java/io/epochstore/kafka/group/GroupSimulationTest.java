@@ -413,8 +413,9 @@ class GroupSimulationTest {
     @CsvSource({"0, 0", "-1, 37"})
     void consumersOffsetInAnEarlierTopicOfTheNameIsLowered(int leaderEpoch, long expectedOffset) {
         runScenario(1, (cluster, environment) -> {
-            var empty =
-                    new PartitionEnds.End(createEnd(8, 0).segment(), 0, List.of(), /* mayFollowLostRecords= */ true);
+            var returned = new Topic(
+                    TOPIC.name(), TOPIC.serial(), TOPIC.state(), TOPIC.partitionCount(), TOPIC.config(), /* configVersion= */ 1L << Integer.SIZE, TOPIC.catalogSegmentId());
+            PartitionEnds.End empty = createEnd(8, 0).withTopic(returned);
 
             commitWithLineage(
                     cluster.takeOver(),

@@ -2,12 +2,14 @@ package io.epochstore.server.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.server.assignment.ZooKeeperSession;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,9 +121,29 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
             }
             return true;
         });
-        // In an ensemble, a transaction has its own connection, so its sync delays no other response.
         if (!server.isStandalone() && server.getSyncDelay().isPositive()) {
-            endpoint.getScheduler().sleep(server.getSyncDelay());
+            awaitSync(server.getSyncDelay());
+        }
+    }
+
+    /**
+     * In an ensemble, a transaction has its own connection, so its sync delays no other response. That connection breaks together with
+     * the session's, or after a session timeout without a response. The transaction has been applied in both cases.
+     */
+    private void awaitSync(Duration delay) throws KeeperException {
+        if (establishedConnection == null) {
+            throw new KeeperException.ConnectionLossException();
+        }
+        var loss = new CompletableFuture<IOException>();
+        Cancellable registration = establishedConnection.getClientSocket().addCloseListener(loss::complete);
+        try {
+            Duration timeout = SimulatedZooKeeper.SESSION_TIMEOUT;
+            if (endpoint.getScheduler().awaitCompletion(loss, Comparators.min(delay, timeout))
+                    || delay.compareTo(timeout) >= 0) {
+                throw new KeeperException.ConnectionLossException();
+            }
+        } finally {
+            registration.cancel();
         }
     }
 

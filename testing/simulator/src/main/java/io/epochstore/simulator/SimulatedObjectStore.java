@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class SimulatedObjectStore {
     private Function<StoreRequest, StoreFault> faultInjector = _ -> new StoreFault.None();
     private Function<StoreRequest, Duration> latencyModel;
     private Duration clockSkew = Duration.ZERO;
+    private boolean corruptsAllBytes;
 
     public SimulatedObjectStore(Simulation simulation) {
         this.simulation = simulation;
@@ -91,6 +93,11 @@ public final class SimulatedObjectStore {
     /** Makes the store's clock differ from the true time by {@code skew}. */
     public void setClockSkew(Duration skew) {
         clockSkew = skew;
+    }
+
+    /** Makes {@link StoreFault.CorruptResponse} invert its bit in every byte, which no parity corrects. */
+    public void enableUncorrectableCorruption() {
+        corruptsAllBytes = true;
     }
 
     /** Calls {@code observer} directly after each execution of a request. */
@@ -286,7 +293,10 @@ public final class SimulatedObjectStore {
             try (content) {
                 byte[] bytes = content.toByteArray();
                 if (bytes.length > 0) {
-                    bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                    int selectedIndex = random.nextInt(bytes.length);
+                    byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
+                    IntStream indexes = corruptsAllBytes ? IntStream.range(0, bytes.length) : IntStream.of(selectedIndex);
+                    indexes.forEach(index -> bytes[index] ^= mask);
                 }
                 return new ObjectContent(
                         Unpooled.wrappedBuffer(bytes), content.objectSize(), content.creationTimeMillis());

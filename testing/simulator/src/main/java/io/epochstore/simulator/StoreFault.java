@@ -33,7 +33,7 @@ public sealed interface StoreFault {
     /** The request executes and is answered, and executes again {@code delay} later. */
     record Duplicate(Duration delay) implements StoreFault {}
 
-    /** The response to a read has one bit inverted. Other requests are not affected. */
+    /** The response to a read has one bit inverted, but see {@link SimulatedObjectStore#enableUncorrectableCorruption}. Other requests are not affected. */
     record CorruptResponse() implements StoreFault {}
 
     /** A read finds no object, although it may exist. Other requests are not affected. */

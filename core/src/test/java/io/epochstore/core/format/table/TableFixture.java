@@ -1,5 +1,7 @@
 package io.epochstore.core.format.table;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -85,6 +87,21 @@ public final class TableFixture {
             chunk[dataSize + footerOffset] ^= 1;
             chunk[chunk.length - footerSize + footerOffset] ^= 1;
         }
+    }
+
+    /** Returns the indexes of the rows that {@link #corruptBeyondParity} destroys in the intact table {@code chunk}. */
+    public static Range<Integer> findAffectedRows(UUID clusterId, TableKey key, byte[] chunk, int offset) {
+        BlockIndex index = ChunkParity.findFooter(clusterId, key, chunk).index();
+        List<Block> blocks = index.extractBlocks(0, index.getBlockCount(), chunk);
+        int rowIndex = 0;
+        for (int number = 0; number < blocks.size(); number++) {
+            int endIndex = rowIndex + Iterators.size(blocks.get(number).iterateRows());
+            if (offset < index.getEntry(number).getEndOffset()) {
+                return Range.closed(rowIndex, endIndex - 1);
+            }
+            rowIndex = endIndex;
+        }
+        return Range.closed(0, rowIndex - 1);
     }
 
     /** Replaces the cache with an empty one, as a takeover does. */

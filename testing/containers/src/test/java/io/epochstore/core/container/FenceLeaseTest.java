@@ -3,6 +3,8 @@ package io.epochstore.core.container;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
@@ -14,7 +16,6 @@ import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -141,23 +142,25 @@ class FenceLeaseTest {
             SimulatedBuckets buckets = cluster.useBuckets(1, 0);
             cluster.useWitness();
             cluster.openContainer("owner");
-            Map<String, Duration> firstTimesByKey = new LinkedHashMap<>();
+            ListMultimap<String, Duration> timesByKey = LinkedListMultimap.create();
             cluster.store.addObserver(request -> {
                 if (request.operation() == StoreRequest.Operation.CREATE
                         && request.key().matches(".*/(E1/fence/O1|epoch/E2).*")) {
-                    firstTimesByKey.putIfAbsent(request.key(), cluster.simulation.getElapsedTime());
+                    timesByKey.put(request.key(), cluster.simulation.getElapsedTime());
                 }
             });
 
             if (isRepair) {
                 cluster.interruptRepair(buckets);
             } else {
+                // With equal latencies, no CREATE is hedged.
+                cluster.store.setLatencyModel(_ -> Duration.ofMillis(27));
                 cluster.useWitness().refuseWrites();
                 cluster.openContainer("next").close();
             }
 
-            List<Duration> times = List.copyOf(firstTimesByKey.values());
-            assertThat(times).hasSize(2);
+            List<Duration> times = List.copyOf(timesByKey.values());
+            assertThat(times).as("CREATEs %s", timesByKey).hasSize(2);
             assertThat(times.getLast().minus(times.getFirst())).isGreaterThan(Duration.ofMillis(2050));
         });
     }
