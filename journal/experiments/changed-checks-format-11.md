@@ -114,3 +114,37 @@ A model that wrote none of these changes read the diff from `296cdd2d` to `8f845
 | `BackupSimulation`, `model/backup.pml`, `RandomConfig` | Add refused pins, repeated versions and deferred deletions | Stricter |
 | `CompactionTest`, `HeapBoundsTest`, `CoordinatorTest`, `RepositoryFormatTest`, `PrefixesSkipNothing`, `InjectedDamage`, mutant `omit-record-repetition` | Tighter bounds, exact values, a further requirement, a random flip only in blocks or the first index, and a smaller mutation | Stricter |
 | `BackupTest`, `PinLeaseTest`, `EvictingBudgetTest`, `FrameConnectionTest`, `CallMemoryTest`, `AttributeLoadTest`, mutant `lease-starts-at-response` | Follow changed signatures or extract methods | As strict |
+
+## The remaining files
+
+A third model, which wrote none of these changes either, read each changed or removed line from `7e32b771` to `748fda27` in the files that the tables above do not name. None has a weaker assertion.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `Recorder` | Extracts the workers' loop, and adds workers for the new features | As strict. The earlier workers start first, so they get the same random streams |
+| `RecordingClient` | Extracts `startAppend`, and adds `recordBlockingCall` | As strict. That method records each failure other than a refusal as an unknown outcome, so the errors of the new operations are checked less than those of single requests |
+| `BucketOwnershipTest` | The relocation through a port forward must succeed, and the original must then start without a second one. Adds a case with a further bucket | Stricter |
+| `PrefixTest` | The expected failure, which required any event, now requires the exact events, and none at the next session | Stricter |
+| `WitnessScenarioTest` | Extracts the request to the paused owner | As strict, with the same timeouts and errors |
+| `WriterLifetimeTest` | The append behind a mismatch must get `SEQUENCE_GAP`, and must apply after a matching resend | Stricter |
+| `WitnessedTakeoverTest` | The paused owner's append must fail, with 0, 1 and 3 log buckets. Before, it could stay pending, and was an expected failure | Stricter. The same objects are removed |
+| `AppendMemoryTest` | Its accounts come from `AppendMemory` | As strict. The budgets and limits are the same |
+| `ScenarioCluster`, `FaultScenario`, `VerifyCommands` | With the default grace period, an erasure precedes the final listing of keys | Part of `verify faults` above. Only the run with `--no-grace-period` shows that deletions alone empty the store |
+| `CommitScheduleTest`, `AppendCreditsTest`, `GroupSimulationTest`, `SimulatedCoordinators`, `ListedPartition`, `StoreMonitorTest`, `BucketSafetyTest`, `MetadataViewTest`, `MetadataBenchmark`, the backup's `TestCluster` | Follow a signature, or add a parameter whose default keeps the earlier case | As strict |
+| `TransactionConnectionTest`, `Payload`, `CheckReportTest` | A renamed test, an extracted method and a return type | As strict |
+
+The other files have only added lines.
+
+## Restored afterwards
+
+No restored check found a bug in the product. The existing seeds of all simulations draw the same random numbers as before.
+
+| Check | Result |
+|---|---|
+| `FenceLeaseTest` | Counts every CREATE again. With random latencies, the contender's epoch record had a second CREATE 6 ms after the first. That case now has a constant latency, at which no request is hedged. The repair's case needed no change |
+| The simulated ensemble | A slow write fails if its connection breaks, or after a session timeout. The existing tests have neither fault, so `FailedSlowWriteTest` injects both during a failover. In its six runs and the twelve existing ones, 61 writes lost their connection and 38 timed out |
+| `CorruptResponse` | It had become ineffective for tables: in seeds 1 to 33 of the container simulation, **no** request failed for a corrupt table chunk. If every byte of the response is wrong, 69 do. `UncorrectableResponseSimulationTest` runs those seeds, and requires such a failure. `BackupSimulationTest` has ten such runs |
+| `RepairChecker` | [Its exception](changed-checks-format-10.md) applies only within the bounds of the damaged block. Likewise, only the rows of that block now excuse a lost or outdated segment, where those of the whole chunk did |
+| Mutant `commit-time-steps-back` | Its one line no longer broke a guarantee. `CommitClock.recordCommit` reads both clocks, so a chunk with an early time counts as a late commit. The invariants held even with the store's clock 20 s behind for 30 s, and `RetentionTest` failed only since an expiry was *late*. The mutant now also takes that time from the store alone, and `AcknowledgedAppendsAreDurable` fails in all six runs of `StoreClockSimulationTest`. The single line remains as `chunk-time-ignores-node-clock` |
+
+Two remain as they were: `verify faults` has the grace period by default, while `IndependentCheckTest` runs both modes, and no test checks the result of a repair that needs the repeated edits.

@@ -136,7 +136,7 @@ In one run of `mutants/check`, these 19 mutants were all caught within 425 seeds
 | `audit-own-seal` | takeover | `ExactlyGarbageIsDeleted` |
 | `audit-two-reads` | intents | `ExactlyGarbageIsDeleted` |
 | `collect-from-memtable` | intents | `ExactlyGarbageIsDeleted` |
-| `commit-time-steps-back` | none | `ReadsAreContiguous` in that run. From format 11 on, `mutants/check` requires `RetentionTest` to fail instead |
+| `commit-time-steps-back` | none | `ReadsAreContiguous` in that run. From format 11 on, `mutants/check` requires `AcknowledgedAppendsAreDurable` to fail in `StoreClockSimulationTest` |
 | `create-ignores-token` | none | `SegmentsAreCreatedOnce` |
 | `delete-before-mark` | fencing | `ExactlyGarbageIsDeleted` |
 | `delete-seal` | fencing | `AcknowledgedAppendsAreDurable` |

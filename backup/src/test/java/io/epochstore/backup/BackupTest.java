@@ -573,7 +573,8 @@ class BackupTest {
                 try (var lease = ReaderLease.acquire(
                         repository,
                         () -> {
-                            selections.add(repository.readIntactCatalog().backups().getLast());
+                            selections.add(
+                                    repository.readIntactCatalog().backups().getLast());
                             return selections.getLast();
                         },
                         1,

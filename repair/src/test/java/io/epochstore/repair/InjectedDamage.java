@@ -65,7 +65,10 @@ record InjectedDamage(
             damage.addRows(
                     table.rows(),
                     TableFixture.findAffectedRows(
-                            RepairCluster.CLUSTER.clusterId(), tableKey, bytes, kind == Kind.DELETE ? bytes.length : index),
+                            RepairCluster.CLUSTER.clusterId(),
+                            tableKey,
+                            bytes,
+                            kind == Kind.DELETE ? bytes.length : index),
                     decoder);
         } else {
             damage.addContent(content);

@@ -83,11 +83,7 @@ class RepairSimulationTest {
         keys.parallelStream()
                 .forEach(key -> RepairCluster.runScenario(seed, cluster -> {
                     RandomHistory history = runHistory(cluster, seed);
-                    checkRepair(
-                            cluster,
-                            history,
-                            InjectedDamage.inject(cluster, key, kind),
-                            UnaryOperator.identity());
+                    checkRepair(cluster, history, InjectedDamage.inject(cluster, key, kind), UnaryOperator.identity());
                 }));
     }
 

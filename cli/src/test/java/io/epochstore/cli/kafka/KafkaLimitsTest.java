@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import io.epochstore.client.EpochstoreClient;
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;

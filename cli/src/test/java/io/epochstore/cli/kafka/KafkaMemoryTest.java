@@ -223,8 +223,7 @@ class KafkaMemoryTest {
 
     static URI findMetricsUri(String address) {
         try (EpochstoreClient client = EpochstoreClient.connect(address)) {
-            return URI.create(
-                            client.getAdmin().getNodeStatus(address).join().getStatusUrl())
+            return URI.create(client.getAdmin().getNodeStatus(address).join().getStatusUrl())
                     .resolve("/metrics");
         }
     }

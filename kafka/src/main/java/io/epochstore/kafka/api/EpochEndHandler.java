@@ -31,7 +31,11 @@ record EpochEndHandler(BrokerContext context) {
             for (OffsetForLeaderPartition query : topic.partitions()) {
                 EpochEndOffset answer = new EpochEndOffset().setPartition(query.partition());
                 result.partitions().add(answer);
-                queries.addQuery(topic.topic(), query.partition(), reader -> fillAnswer(reader, query, answer), answer::setErrorCode);
+                queries.addQuery(
+                        topic.topic(),
+                        query.partition(),
+                        reader -> fillAnswer(reader, query, answer),
+                        answer::setErrorCode);
             }
         }
         queries.runQueries();

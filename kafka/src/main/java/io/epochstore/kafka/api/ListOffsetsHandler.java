@@ -33,16 +33,22 @@ record ListOffsetsHandler(BrokerContext context) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(topicResponse);
             for (ListOffsetsPartition query : topic.partitions()) {
-                ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse().setPartitionIndex(query.partitionIndex());
+                ListOffsetsPartitionResponse answer =
+                        new ListOffsetsPartitionResponse().setPartitionIndex(query.partitionIndex());
                 topicResponse.partitions().add(answer);
-                queries.addQuery(topic.name(), query.partitionIndex(), reader -> fillAnswer(reader, query, answer), answer::setErrorCode);
+                queries.addQuery(
+                        topic.name(),
+                        query.partitionIndex(),
+                        reader -> fillAnswer(reader, query, answer),
+                        answer::setErrorCode);
             }
         }
         queries.runQueries();
         return response;
     }
 
-    private static void fillAnswer(PartitionReader reader, ListOffsetsPartition query, ListOffsetsPartitionResponse answer) {
+    private static void fillAnswer(
+            PartitionReader reader, ListOffsetsPartition query, ListOffsetsPartitionResponse answer) {
         long offset = findOffset(reader, query.timestamp(), answer).offset();
         if (query.currentLeaderEpoch() > LeaderEpochs.NONE && offset >= 0) {
             answer.setLeaderEpoch(reader.findEpoch(offset, query.currentLeaderEpoch()));

@@ -414,7 +414,13 @@ class GroupSimulationTest {
     void consumersOffsetInAnEarlierTopicOfTheNameIsLowered(int leaderEpoch, long expectedOffset) {
         runScenario(1, (cluster, environment) -> {
             var returned = new Topic(
-                    TOPIC.name(), TOPIC.serial(), TOPIC.state(), TOPIC.partitionCount(), TOPIC.config(), /* configVersion= */ 1L << Integer.SIZE, TOPIC.catalogSegmentId());
+                    TOPIC.name(),
+                    TOPIC.serial(),
+                    TOPIC.state(),
+                    TOPIC.partitionCount(),
+                    TOPIC.config(),
+                    /* configVersion= */ 1L << Integer.SIZE,
+                    TOPIC.catalogSegmentId());
             PartitionEnds.End empty = createEnd(8, 0).withTopic(returned);
 
             commitWithLineage(

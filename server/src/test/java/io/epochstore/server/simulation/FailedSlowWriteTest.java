@@ -13,8 +13,10 @@ class FailedSlowWriteTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
     void failoverCompletesAfterWritesHaveTimedOut(long seed) {
-        runCrash(seed, SimulatedZooKeeper.SESSION_TIMEOUT.plusSeconds(1), run -> run.getScheduler()
-                .sleep(SimulatedZooKeeper.SESSION_TIMEOUT.multipliedBy(3)));
+        runCrash(
+                seed,
+                SimulatedZooKeeper.SESSION_TIMEOUT.plusSeconds(1),
+                run -> run.getScheduler().sleep(SimulatedZooKeeper.SESSION_TIMEOUT.multipliedBy(3)));
     }
 
     @ParameterizedTest

@@ -295,7 +295,8 @@ public final class SimulatedObjectStore {
                 if (bytes.length > 0) {
                     int selectedIndex = random.nextInt(bytes.length);
                     byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
-                    IntStream indexes = corruptsAllBytes ? IntStream.range(0, bytes.length) : IntStream.of(selectedIndex);
+                    IntStream indexes =
+                            corruptsAllBytes ? IntStream.range(0, bytes.length) : IntStream.of(selectedIndex);
                     indexes.forEach(index -> bytes[index] ^= mask);
                 }
                 return new ObjectContent(

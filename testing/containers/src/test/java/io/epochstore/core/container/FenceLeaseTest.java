@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -16,11 +17,13 @@ import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A second call of {@link TestCluster#useWitness} gives a contender another witness, so that its revocation has no effect. */
 class FenceLeaseTest {
     private static final int APPEND_COUNT = 40;
+    private static final Duration LOG_BUCKET_LEASE = Duration.ofMillis(120);
 
     /** What hides a takeover from a suspended owner, besides its monotonic clock and the loss of the seals. */
     enum SuspensionFault {
@@ -133,6 +137,42 @@ class FenceLeaseTest {
             assertThat(acknowledgedCount).isPositive();
             assertThat(cluster.readAll(next, writer)).startsWith("x".repeat(acknowledgedCount));
         });
+    }
+
+    /** Buckets 1 and 2 get their fences first. Bucket 1 then answers no seal, so the contender needs bucket 3. */
+    @Test
+    void sealInTheThirdLogBucketWaitsForTheLeaseThere() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            cluster.store.setLatencyModel(_ -> Duration.ofMillis(5));
+            cluster.useWitness();
+            cluster.openContainer("owner");
+            var fenceRelease = new CompletableFuture<Void>();
+            var sealRelease = new CompletableFuture<Void>();
+            Map<String, Duration> firstTimesByKind = new HashMap<>();
+            cluster.store.addObserver(request -> Stream.of("fence", "log")
+                    .filter(kind -> isContenderCreate(request, kind, 3))
+                    .forEach(kind -> firstTimesByKind.putIfAbsent(kind, cluster.simulation.getElapsedTime())));
+            cluster.store.setFaultInjector(request -> isContenderCreate(request, "fence", 3)
+                    ? new StoreFault.Hold(fenceRelease)
+                    : isContenderCreate(request, "log", 1) ? new StoreFault.Hold(sealRelease) : new StoreFault.None());
+
+            CompletableFuture<?> opened =
+                    cluster.createContainer("next", TestCluster.CONTAINER_ID).open(TakeoverHint.NONE);
+            cluster.sleepMillis(2000);
+            fenceRelease.complete(null);
+            cluster.await(opened);
+            sealRelease.complete(null);
+
+            assertThat(firstTimesByKind.get("log"))
+                    .isGreaterThan(requireNonNull(firstTimesByKind.get("fence")).plus(LOG_BUCKET_LEASE));
+        });
+    }
+
+    private static boolean isContenderCreate(StoreRequest request, String kind, int bucket) {
+        return request.clientName().equals("next")
+                && request.operation() == StoreRequest.Operation.CREATE
+                && request.key().matches(".*/E1/" + kind + "/O\\d+\\.b" + bucket);
     }
 
     @ParameterizedTest

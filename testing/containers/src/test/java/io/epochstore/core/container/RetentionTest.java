@@ -15,6 +15,7 @@ import io.epochstore.core.format.metadata.TimeIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,6 +138,27 @@ class RetentionTest {
             cluster.await(container.checkpointNow());
             cluster.sleepMillis(30_000);
             assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+        });
+    }
+
+    /** The append expires while the new policy is applied, but not yet committed. */
+    @Test
+    void replacedPolicyTruncatesNothingAfterItsReplacement() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(60_000, 0));
+            cluster.append(container, writer.newAppend(1, "data"));
+            cluster.await(container.checkpointNow());
+            cluster.sleepMillis(59_000);
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
+            CompletableFuture<?> replacement = container.setRetention(writer.segmentId(), RetentionPolicy.KEEP_ALL);
+            cluster.sleepMillis(20_000);
+
+            release.complete(null);
+            cluster.await(replacement);
+            cluster.sleepMillis(20_000);
+
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
         });
     }
 

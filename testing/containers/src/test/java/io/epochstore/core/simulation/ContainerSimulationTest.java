@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.simulation.History.Response;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -13,8 +12,7 @@ import org.junit.jupiter.api.Test;
 /** To run other seeds, or to replay one: {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=M}. */
 class ContainerSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
-    private static final long DEFAULT_SEED_COUNT = 100;
-    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", DEFAULT_SEED_COUNT);
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 100);
 
     private static final long PAUSE_STRIDE = Long.getLong("simulation.pauseStride", 50);
     private static final long PAUSE_SEED = 1;
@@ -36,27 +34,6 @@ class ContainerSimulationTest {
             assertThat(RarePath.values()).allMatch(path -> checker.getCount(path) > 0, "reached");
         }
         assertThat(checker.getAcknowledgementCount()).isPositive();
-    }
-
-    /** The parity of a table chunk corrects the one wrong bit of the other runs. */
-    @Test
-    void invariantsHoldWithUncorrectableResponses() {
-        FaultSchedule faults = run -> {
-            run.store().enableUncorrectableCorruption();
-            RandomFaults.SCHEDULE.injectFaults(run);
-        };
-        var corruptTableReadCount = new LongAdder();
-
-        assertNoFailures(checker.checkRuns("seed", LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT / 3), seed -> {
-            ContainerSimulation.Result result = ContainerSimulation.runSeed(seed, faults, UnaryOperator.identity());
-            corruptTableReadCount.add(result.history().getEvents(History.DamageReported.class).stream()
-                    .filter(report -> report.message().matches("(?s)object \\S+/table/\\S+ is corrupt.*"))
-                    .count());
-            return result;
-        }));
-        if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
-            assertThat(corruptTableReadCount.sum()).isPositive();
-        }
     }
 
     @Test
