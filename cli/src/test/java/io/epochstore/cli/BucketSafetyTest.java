@@ -4,12 +4,14 @@ import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.config.BucketOptions;
 import io.epochstore.cli.config.BucketSafetyMonitor;
+import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
@@ -22,7 +24,6 @@ import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
@@ -41,14 +42,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Every bucket gets the safety checks, however it was introduced. */
 @Timeout(120)
@@ -107,30 +112,51 @@ class BucketSafetyTest {
         });
     }
 
-    @Test
-    void nodeRefusesALifecycleRuleOfAnAddedBucketUnlessItWasAccepted() throws IOException {
-        runWithExpiringBucket(uri -> {
-            recordBucket(uri, /* unsafeAccepted= */ true);
-            assertThatCode(createMonitor(stores).startSettingsChecks()::run).doesNotThrowAnyException();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeRefusesALifecycleRuleOfAnAddedBucketUnlessItsIdAcceptsIt(boolean unsafeAccepted) throws IOException {
+        var rule = new AtomicReference<>(formatRule("new", "other/"));
+        runWithLifecycleRule(rule::get, uri -> {
+            recordBucket(uri, unsafeAccepted);
+            Matcher marker = Pattern.compile("lifecycle rule 'new'.* add (\\S+) to its id")
+                    .matcher(String.valueOf(catchThrowable(createMonitor(stores)::checkAllBuckets)));
+            assertThat(marker.find()).isTrue();
+
+            rule.set(formatRule("new-" + marker.group(1), "other/"));
             assertThatCode(createMonitor(stores)::checkAllBuckets).doesNotThrowAnyException();
 
-            recordBucket(uri, /* unsafeAccepted= */ false);
-            assertThatThrownBy(createMonitor(stores)::checkAllBuckets).hasMessageContaining("lifecycle rule 'new'");
+            rule.set(formatRule("new-" + marker.group(1), ""));
+            assertThatThrownBy(createMonitor(stores)::checkAllBuckets).hasMessageContaining("lifecycle rule 'new-");
         });
     }
 
     @Test
     void nodeRefusesALifecycleRuleThatIsAddedAfterTheAcceptance() throws IOException {
-        var hasRule = new AtomicBoolean();
-        runWithExpiringBucket(hasRule::get, uri -> {
+        var rule = new AtomicReference<>("");
+        runWithLifecycleRule(rule::get, uri -> {
             recordBucket(uri, /* unsafeAccepted= */ true);
             BucketSafetyMonitor monitor = createMonitor(stores);
             monitor.checkAllBuckets();
-            hasRule.set(true);
+            rule.set(formatRule("new", ""));
 
-            KnownBug.expectFailure(
-                    "bug-accepted-bucket-rule-unchecked",
-                    () -> assertThatThrownBy(monitor::checkAllBuckets).hasMessageContaining("lifecycle rule 'new'"));
+            assertThatThrownBy(monitor::checkAllBuckets).hasMessageContaining("lifecycle rule 'new'");
+            assertThatThrownBy(createMonitor(stores)::checkAllBuckets).hasMessageContaining("lifecycle rule 'new'");
+        });
+    }
+
+    @Test
+    void optionAcceptsUnreadableRulesButNoRuleThatExpiresObjects() throws IOException {
+        var safety = CommandLine.populateCommand(new BucketSafetyOption(), "--accept-unsafe-bucket");
+        runWithBucket(exchange -> sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>"), uri -> {
+            try (S3Stores denying = openStores(uri)) {
+                assertThatCode(() -> safety.verifyLifecycleRules(denying)).doesNotThrowAnyException();
+            }
+        });
+        runWithExpiringBucket(uri -> {
+            try (S3Stores expiring = openStores(uri)) {
+                assertThatThrownBy(() -> safety.verifyLifecycleRules(expiring))
+                        .hasMessageContaining("lifecycle rule 'new'");
+            }
         });
     }
 
@@ -186,18 +212,22 @@ class BucketSafetyTest {
 
     /** Passes the URI of a bucket that has a rule that expires all objects, and denies writes. */
     private static void runWithExpiringBucket(Consumer<String> scenario) throws IOException {
-        runWithExpiringBucket(() -> true, scenario);
+        runWithLifecycleRule(() -> formatRule("new", ""), scenario);
     }
 
-    private static void runWithExpiringBucket(BooleanSupplier hasRule, Consumer<String> scenario) throws IOException {
+    private static String formatRule(String ruleId, String keyPrefix) {
+        return "<Rule><ID>" + ruleId + "</ID><Status>Enabled</Status><Filter><Prefix>" + keyPrefix
+                + "</Prefix></Filter><Expiration><Days>1</Days></Expiration></Rule>";
+    }
+
+    private static void runWithLifecycleRule(Supplier<String> rule, Consumer<String> scenario) throws IOException {
         runWithBucket(
                 exchange -> {
-                    if (exchange.getRequestURI().toString().contains("?lifecycle") && hasRule.getAsBoolean()) {
+                    if (exchange.getRequestURI().toString().contains("?lifecycle")) {
                         sendResponse(
                                 exchange,
                                 200,
-                                "<LifecycleConfiguration><Rule><ID>new</ID><Status>Enabled</Status>"
-                                        + "<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>");
+                                "<LifecycleConfiguration>" + rule.get() + "</LifecycleConfiguration>");
                     } else if (exchange.getRequestMethod().equals("GET")) {
                         sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
                     } else {

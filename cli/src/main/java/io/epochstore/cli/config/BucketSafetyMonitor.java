@@ -72,12 +72,13 @@ public final class BucketSafetyMonitor implements BucketConnector {
     public Runnable startSettingsChecks() {
         latest = StoreOutages.awaitResult(environment, records::readLatest);
         List<CompletableFuture<Void>> checks = listActiveBuckets().stream()
-                .filter(entry -> !entry.unsafeAccepted())
                 .map(entry -> scheduler.forkAction(
                         "check-bucket",
                         () -> checkBucket(entry, bucket -> {
-                            // An entry of format 3 does not record whether the operator has accepted its settings.
-                            if (entry.storeId() == null) {
+                            if (entry.unsafeAccepted()) {
+                                safety.verifyReadableRules(bucket);
+                            } else if (entry.storeId() == null) {
+                                // An entry of format 3 does not record whether the operator has accepted its settings.
                                 safety.verifyServers(bucket);
                                 safety.verifyLifecycleRules(bucket);
                             } else {
@@ -110,9 +111,7 @@ public final class BucketSafetyMonitor implements BucketConnector {
         ignoreOutage(() -> latest = records.readLatestFrom(latest));
         ignoreOutage(() -> safety.verifyLifecycleRules(formatBuckets));
         for (AddedBucket entry : listActiveBuckets()) {
-            if (!entry.unsafeAccepted()) {
-                checkBucket(entry, safety::verifyLifecycleRules);
-            }
+            checkBucket(entry, entry.unsafeAccepted() ? safety::verifyReadableRules : safety::verifyLifecycleRules);
             if (!hasPassedWriteCheck(entry)) {
                 checkBucket(entry, _ -> awaitWriteCheck(entry));
             }

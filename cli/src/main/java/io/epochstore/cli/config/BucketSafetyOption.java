@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 public final class BucketSafetyOption {
     @Option(
             names = "--accept-unsafe-bucket",
-            description = "Use a bucket although its server or a setting loses data, leaks space or cannot be read.")
+            description = "Use a bucket although its server or a setting, other than a rule that expires or archives objects, loses data, leaks space or cannot be read.")
     private boolean unsafeBucketAccepted;
 
     private StorageClass storageClass = StorageClass.STANDARD;
@@ -62,20 +62,28 @@ public final class BucketSafetyOption {
         CompletableFuture<List<String>> inspection =
                 environment.scheduler().fork("inspect-store", () -> inspectAndProbeStore(stores, existingKey));
         stores.verifyAtomicCreate();
-        verifyFindings(environment.scheduler().await(inspection));
+        verifyInspection(stores, environment.scheduler().await(inspection));
     }
 
     /** Like {@link #verifySafety}, without the checks that write. */
     void verifySettings(S3Stores stores, String existingKey) {
-        verifyFindings(inspectStore(stores, existingKey));
+        verifyInspection(stores, inspectStore(stores, existingKey));
     }
 
     /** Throws if a bucket of {@code stores} has a rule that expires or archives live objects. Blocks. */
     public void verifyLifecycleRules(S3Stores stores) {
-        if (!unsafeBucketAccepted) {
+        if (unsafeBucketAccepted) {
+            verifyReadableRules(stores);
+        } else {
             verifyFindings(stores.findExpiringRules());
             verifyFindings(stores.findArchiveTiers(storageClass));
         }
+    }
+
+    /** The check that remains for an accepted bucket, since the acceptance cannot cover a rule that is added later. Blocks. */
+    void verifyReadableRules(S3Stores stores) {
+        List<String> findings = stores.findReadableRules(storageClass);
+        checkArgument(findings.isEmpty(), "%s", String.join("; ", findings));
     }
 
     /** Throws if the server of a bucket of {@code stores} is known to lose data. Only reads. Blocks. */
@@ -90,6 +98,13 @@ public final class BucketSafetyOption {
         if (!unsafeBucketAccepted) {
             verifyFindings(stores.findIgnoredChecksums());
         }
+    }
+
+    private void verifyInspection(S3Stores stores, List<String> findings) {
+        if (unsafeBucketAccepted && !findings.isEmpty()) {
+            verifyReadableRules(stores);
+        }
+        verifyFindings(findings);
     }
 
     private void verifyFindings(List<String> findings) {

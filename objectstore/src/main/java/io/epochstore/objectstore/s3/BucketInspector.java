@@ -3,6 +3,7 @@ package io.epochstore.objectstore.s3;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.s3.MinioDetector.Mode;
 import io.epochstore.runtime.Environment;
 import io.netty.handler.codec.http.HttpMethod;
@@ -60,9 +61,30 @@ final class BucketInspector {
 
     /** Returns a message for each configuration that archives objects of the class Intelligent-Tiering. */
     List<String> findArchiveTiers() {
-        // Servers differ in the name of this document's root element.
-        readConfiguration("intelligent-tiering", "List.*IntelligentTieringConfigurations.*")
-                .ifPresent(this::checkArchiveTiers);
+        readTieringConfigurations().ifPresent(configurations -> {
+            checkArchiveTiers(configurations);
+            if (configurations.getText("IsTruncated").equals("true")) {
+                addFinding("cannot check more than one page of Intelligent-Tiering configurations");
+            }
+        });
+        return findings;
+    }
+
+    /** Returns a message for each rule that is readable now, and expires or archives objects created in {@code storageClass}. */
+    List<String> findReadableRules(StorageClass storageClass) {
+        if (client.getUri().bucket().endsWith(DIRECTORY_BUCKET_SUFFIX)) {
+            return findings;
+        }
+        try {
+            List<BucketRule> lifecycleRules = readLifecycleRules();
+            checkExpiration(lifecycleRules);
+            if (storageClass == StorageClass.INTELLIGENT_TIERING
+                    || lifecycleRules.stream().anyMatch(rule -> rule.hasTransition("INTELLIGENT_TIERING"))) {
+                readTieringConfigurations().ifPresent(this::checkArchiveTiers);
+            }
+        } catch (ObjectStoreException _) {
+            // The operator has accepted settings that cannot be read.
+        }
         return findings;
     }
 
@@ -111,6 +133,11 @@ final class BucketInspector {
                 .orElse(List.of());
     }
 
+    private Optional<S3Xml> readTieringConfigurations() {
+        // Servers differ in the name of this document's root element.
+        return readConfiguration("intelligent-tiering", "List.*IntelligentTieringConfigurations.*");
+    }
+
     private void checkReplication(String key) {
         S3Request request = client.newObjectRequest(HttpMethod.GET, key);
         if (executeWithRetries(new S3Call<>("GET", key, request, S3Responses::decodeReplicationStatus))
@@ -122,7 +149,7 @@ final class BucketInspector {
     private void checkExpiration(List<BucketRule> lifecycleRules) {
         for (BucketRule rule : lifecycleRules) {
             if (rule.expiresOrArchivesObjects()) {
-                addFinding("lifecycle rule '" + rule.element().getText("ID") + "' expires or archives live objects");
+                addRuleFinding("lifecycle rule '%s' expires or archives live objects", rule, "ID");
             }
         }
     }
@@ -148,11 +175,7 @@ final class BucketInspector {
     /** An Intelligent-Tiering configuration exists only to enable archive tiers. */
     private void checkArchiveTiers(S3Xml configurations) {
         for (BucketRule rule : selectRules(configurations, "IntelligentTieringConfiguration")) {
-            addFinding(
-                    "Intelligent-Tiering configuration '" + rule.element().getText("Id") + "' archives live objects");
-        }
-        if (configurations.getText("IsTruncated").equals("true")) {
-            addFinding("cannot check more than one page of Intelligent-Tiering configurations");
+            addRuleFinding("Intelligent-Tiering configuration '%s' archives live objects", rule, "Id");
         }
     }
 
@@ -174,6 +197,15 @@ final class BucketInspector {
 
     private <T> T executeWithRetries(S3Call<T> call) {
         return RetryPolicy.BOUNDED.callWithRetries(environment, _ -> client.executeCall(call));
+    }
+
+    private void addRuleFinding(String template, BucketRule rule, String idElementName) {
+        String ruleId = rule.element().getText(idElementName);
+        String marker = rule.computeAcceptanceMarker();
+        if (!ruleId.contains(marker)) {
+            addFinding(template.formatted(ruleId) + " (no option accepts it: remove it, or add " + marker
+                    + " to its id if it selects no object of Epochstore)");
+        }
     }
 
     private void addFinding(String message) {

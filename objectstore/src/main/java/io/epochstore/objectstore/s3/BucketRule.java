@@ -1,5 +1,8 @@
 package io.epochstore.objectstore.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.util.Set;
 
 /** A lifecycle rule, or an Intelligent-Tiering configuration, which selects objects in the same way. */
@@ -20,6 +23,20 @@ record BucketRule(S3Xml element) {
                 && keyPrefix.startsWith(getFilter().getText("Prefix"))
                 && isAbsentOrZero(getFilter().getText("ObjectSizeGreaterThan"))
                 && isAbsentOrZero(getFilter().getText("ObjectSizeLessThan"));
+    }
+
+    /**
+     * Returns the text by which the rule's id states that the operator has checked its filter. It is in the rule, so that it holds
+     * for every process and no other rule, and depends on the filter, so that a change of that ends it.
+     */
+    String computeAcceptanceMarker() {
+        S3Xml filter = getFilter();
+        String conditions = String.join(
+                "/",
+                filter.getText("ObjectSizeGreaterThan"),
+                filter.getText("ObjectSizeLessThan"),
+                filter.getText("Prefix"));
+        return "epochstore-accepted-" + Hashing.crc32c().hashString(conditions, UTF_8);
     }
 
     boolean expiresOrArchivesObjects() {

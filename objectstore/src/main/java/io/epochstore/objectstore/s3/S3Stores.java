@@ -160,6 +160,11 @@ public final class S3Stores implements AutoCloseable {
                 : List.of();
     }
 
+    /** Like {@link #findExpiringRules} and {@link #findArchiveTiers}, but omits what is unreadable. */
+    public List<String> findReadableRules(StorageClass storageClass) {
+        return inspectBuckets(client -> new BucketInspector(client, environment).findReadableRules(storageClass));
+    }
+
     /** Throws {@link IllegalArgumentException} if a bucket refuses a PUT in {@code storageClass}. Blocks. */
     public void verifyStorageClass(StorageClass storageClass) {
         List<String> refusingBuckets = inspectBuckets(client -> storageClass == StorageClass.STANDARD

@@ -36,7 +36,7 @@ public record BucketRecord(int number, int formatBucketCount, List<AddedBucket> 
      * @param id random; also in the bucket's identity object
      * @param origin the first format bucket for which {@code uri} is valid
      * @param storeId the store for which {@code uri} is valid; null in an entry of format 3
-     * @param unsafeAccepted whether the operator has waived the safety checks of the bucket at {@code uri}
+     * @param unsafeAccepted whether the operator has waived the safety checks of the bucket at {@code uri}, except that of its readable rules
      */
     public record AddedBucket(
             UUID id,
