@@ -1,15 +1,37 @@
-# A resend with another payload of the same length and CRC32C succeeds (open)
+# A resend with another payload of the same length and CRC32C succeeds (fixed where the node reads the original)
 
-- **Found by** a model that listed the documented limits, and reproduced in a simulated test.
-- **Symptom.** The caller reuses a sequence for another payload, which the protocol forbids. The node returns the original's offset instead of `RESEND_MISMATCH`.
+- **Found by** a model that listed the documented limits, and reproduced in a simulated test and on real processes.
+- **Symptom.** The caller reused a sequence for another payload. The node returned the original's offset instead of `RESEND_MISMATCH`.
   By chance that takes 2^32 attempts, but records of one size that end with their own CRC32C always collide.
 - **Cause.** The node keeps only the length and the CRC32C of a retryable append.
+- **Fix.** After the batch's commit, `ResendVerifier` reads the originals of the matching resends through the ordinary read path, and compares a 64-bit hash that is never stored.
+  It logs a mismatch before it replies. The container's queue does not wait, and neither the protocol nor the format changes, so every client has the fix.
 
-| Option, compared by analysis | Obstacle |
+Two appends of one batch are compared in memory. We first read uncommitted originals after their commit too, which made their resends wait for a table and failed `duplicateOfAnUncommittedAppendNeedsNoTable`.
+
+Only that option was built.
+
+| Rejected option | Obstacle |
 |---|---|
-| Compare the bytes | The container's queue waits for each comparison. After a takeover all writers resend at once, and the originals are not in memory. A truncated original cannot be read at all |
-| Store a second checksum | It needs another pass over every payload and 4 more bytes for each append. The fingerprint in rows, in the import of writers and in the protocol's digest has no room for it |
+| Compare the bytes in the container's queue | Every other mutation would wait for chunk reads |
+| Store a second checksum | Another pass over every payload, and a new format. The fingerprint in rows, in imports and in the digest has no room for it |
+| Put another function in the 32-bit field | Readers of the log verify payloads with it, and callers have stored digests of it |
+| The Java client reads the original | It helps neither other clients nor principals that may only append |
+
+## Cost
+
+A batch without a resend has one more future. A resend waits for the read of its original, of which a batch has 64 in flight.
+
+## Open
+
+| Case | Why the length and CRC32C still decide |
+|---|---|
+| The original is truncated, damaged, or unreadable for 3 s | A refusal would also fail every correct resend, and stop appends during an outage of a chunk bucket |
+| The generation of the original resends it, and it is uncommitted or in an inherited log | That is the retransmission after a broken stream or a takeover, which all writers send at once. A caller that replays has called `OpenWriter` |
+| `verifyReplay` | The digest is computed from log headers, and sends no payload |
+
+A new append that a caller sends before the reply to its resend is stored, and reported as stored, although the resend then fails. The Java client waits for that reply.
 
 A client of version 0.2 also reports `SEQUENCE_EXPIRED` as success. No node can fix that: it [cannot compare](bug-expired-resend-not-compared.md) an expired resend alone, and another error would fail that client's correct replays.
 
-- **Test.** `WriterLifetimeTest.resendWithAnotherPayloadOfEqualLengthAndChecksumIsRefused` is an expected failure.
+- **Tests.** `ResendComparisonTest`, in which `resendWithAnotherPayloadIsRefusedAfterTheTruncationOfItsOriginal` is an expected failure.

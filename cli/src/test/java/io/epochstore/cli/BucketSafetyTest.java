@@ -225,9 +225,7 @@ class BucketSafetyTest {
                 exchange -> {
                     if (exchange.getRequestURI().toString().contains("?lifecycle")) {
                         sendResponse(
-                                exchange,
-                                200,
-                                "<LifecycleConfiguration>" + rule.get() + "</LifecycleConfiguration>");
+                                exchange, 200, "<LifecycleConfiguration>" + rule.get() + "</LifecycleConfiguration>");
                     } else if (exchange.getRequestMethod().equals("GET")) {
                         sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
                     } else {

@@ -408,7 +408,7 @@ public final class EpochstoreClient implements AutoCloseable {
     /**
      * Opens a writer whose first append has the sequence {@code firstSequence}, to resend appends whose outcome is
      * unknown. An append whose sequence is already applied succeeds with its original offset, or fails with
-     * {@link ErrorReason#RESEND_MISMATCH} if its length or CRC32C differs. If the node can no longer compare it, and
+     * {@link ErrorReason#RESEND_MISMATCH} if its payload differs. If the node can no longer compare it, and
      * {@link SegmentWriter#verifyReplay} has not, it fails with an {@link OutcomeUnknownException} whose cause has
      * {@link ErrorReason#SEQUENCE_EXPIRED}. Any earlier writer with this id is fenced, unless the call
      * fails with {@link ErrorReason#SEQUENCE_GAP} because a sequence below {@code firstSequence} is not applied.

@@ -7,7 +7,7 @@ import io.epochstore.client.frame.PayloadParts;
 /**
  * A digest of the sequence, length and CRC32C of each append of a writer id, up to {@code sequence}. Store both components
  * with the position from which your source replays, and pass them to {@link SegmentWriter#verifyReplay} after a restart.
- * It detects accidental differences, not forged ones.
+ * It detects accidental differences, not forged ones, nor those between records that end with their own CRC32C.
  */
 public record WriterDigest(long sequence, long value) {
     /** The digest of a writer id without appends. */

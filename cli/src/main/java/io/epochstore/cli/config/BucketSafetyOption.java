@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
 public final class BucketSafetyOption {
     @Option(
             names = "--accept-unsafe-bucket",
-            description = "Use a bucket although its server or a setting, other than a rule that expires or archives objects, loses data, leaks space or cannot be read.")
+            description =
+                    "Use a bucket although its server or a setting, other than a rule that expires or archives objects, loses data, leaks space or cannot be read.")
     private boolean unsafeBucketAccepted;
 
     private StorageClass storageClass = StorageClass.STANDARD;

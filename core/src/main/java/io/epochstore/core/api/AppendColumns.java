@@ -223,6 +223,11 @@ public final class AppendColumns implements AutoCloseable {
         return payloads.nioBuffer(payloadIndex, payloadBytes);
     }
 
+    /** Returns a view of {@code length} bytes, which start {@code position} bytes after the start of the first payload. */
+    public ByteBuffer viewPayload(int position, int length) {
+        return payloads.nioBuffer(payloadIndex + position, length);
+    }
+
     /** Copies {@code length} bytes, which start {@code position} bytes after the start of the first payload. */
     public void copyPayload(int position, int length, ByteBuf target, int targetIndex) {
         target.setBytes(targetIndex, payloads, payloadIndex + position, length);

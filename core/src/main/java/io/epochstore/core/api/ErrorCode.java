@@ -31,7 +31,7 @@ public enum ErrorCode {
     SEQUENCE_GAP,
     /** The sequence was applied, but its offset was dropped because the writer had acknowledged it. */
     SEQUENCE_TOO_OLD,
-    /** The sequence was applied with another length or checksum. The exception's offset is that of the stored append. */
+    /** The sequence was applied with another payload. The exception's offset is that of the stored append. */
     RESEND_MISMATCH,
     /** The request states an outdated version. The exception's offset is the current version. */
     VERSION_MISMATCH,

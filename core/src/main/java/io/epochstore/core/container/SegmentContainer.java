@@ -156,7 +156,30 @@ record SegmentContainer(
 
     @Override
     public CompletableFuture<AppendResults> append(AppendColumns appends) {
-        return getIds().convertAppends(appends, () -> submitCommand(new AppendCommand(appends)));
+        return getIds().convertAppends(appends, () -> submitAppends(new AppendCommand(appends)));
+    }
+
+    private CompletableFuture<AppendResults> submitAppends(AppendCommand command) {
+        var result = new CompletableFuture<AppendResults>();
+        Futures.addCallback(
+                submitCommand(command),
+                results -> {
+                    if (command.getMatchedResends().isEmpty()) {
+                        result.complete(results);
+                    } else {
+                        Futures.addCallback(
+                                new ResendVerifier(lifecycle, this::openStoredRead, results)
+                                        .verifyResends(command.getMatchedResends()),
+                                result::complete,
+                                result::completeExceptionally);
+                    }
+                },
+                result::completeExceptionally);
+        return result;
+    }
+
+    private CompletableFuture<RangeRead> openStoredRead(long storedId, long offset, long maxLength) {
+        return submitQuery(queries -> queries.openUnconfirmedRead(storedId, offset, maxLength, scope, tenant));
     }
 
     @Override

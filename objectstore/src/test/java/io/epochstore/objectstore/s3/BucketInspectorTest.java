@@ -48,7 +48,9 @@ class BucketInspectorTest {
     void ruleThatRemovesLiveObjectsIsUnsafeWhileEnabled(String rule) throws IOException {
         setLifecycleRule("Enabled", rule);
         assertThat(inspectBucket())
-                .singleElement().asString().startsWith("bucket data: lifecycle rule 'old' expires or archives live objects");
+                .singleElement()
+                .asString()
+                .startsWith("bucket data: lifecycle rule 'old' expires or archives live objects");
 
         setLifecycleRule("Disabled", rule);
         assertThat(inspectBucket()).isEmpty();

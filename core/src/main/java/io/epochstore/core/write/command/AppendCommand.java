@@ -13,6 +13,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.write.command.Duplicate.AppendId;
+import io.epochstore.core.write.command.Duplicate.Comparison;
 import io.epochstore.core.write.commit.Charges;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -33,12 +34,21 @@ public final class AppendCommand extends Command<AppendResults> {
     private boolean mayHaveDuplicates;
 
     /** The outcomes of the duplicates whose originals belong to earlier commands. */
-    private Map<Duplicate, Outcome<Long>> comparisons = Map.of();
+    private Map<Duplicate, Comparison> comparisons = Map.of();
+
+    private final List<MatchedResend> matchedResends = new ArrayList<>();
+
+    private record StoredAppend(int index, int payloadPosition) {}
 
     /** Takes ownership of {@code appends}. */
     public AppendCommand(AppendColumns appends) {
         this.appends = appends;
         this.results = new AppendResults(appends.getCount());
+    }
+
+    /** Returns the successful duplicates whose bytes the caller must compare. Call it once the future has completed. */
+    public List<MatchedResend> getMatchedResends() {
+        return matchedResends;
     }
 
     @Override
@@ -130,8 +140,8 @@ public final class AppendCommand extends Command<AppendResults> {
         return duplicates;
     }
 
-    void addComparisons(List<Duplicate> duplicates, Function<Duplicate, Outcome<Long>> getOutcome) {
-        Map<Duplicate, Outcome<Long>> outcomes = new HashMap<>(comparisons);
+    void addComparisons(List<Duplicate> duplicates, Function<Duplicate, Comparison> getOutcome) {
+        Map<Duplicate, Comparison> outcomes = new HashMap<>(comparisons);
         duplicates.forEach(duplicate -> outcomes.put(duplicate, getOutcome.apply(duplicate)));
         comparisons = outcomes;
     }
@@ -139,20 +149,24 @@ public final class AppendCommand extends Command<AppendResults> {
     @Override
     AppendResults apply(StateMachine machine, long serial) {
         // Null until an append repeats an earlier one of this command.
-        Map<AppendId, Integer> storedIndexes = null;
+        Map<AppendId, StoredAppend> storedAppends = null;
         int payloadPosition = 0;
         for (int index = 0; index < appends.getCount(); index++) {
             if (results.getFailure(index) == null && !tryApplyAppend(machine, index, payloadPosition, serial)) {
                 Duplicate duplicate = toDuplicate(index);
-                Outcome<Long> outcome = comparisons.get(duplicate);
-                if (outcome == null) {
-                    storedIndexes = storedIndexes == null ? indexStoredAppends(index) : storedIndexes;
-                    outcome = compareWithAppend(duplicate, requireNonNull(storedIndexes.get(getAppendId(index))));
+                Comparison comparison = comparisons.get(duplicate);
+                if (comparison == null) {
+                    storedAppends = storedAppends == null ? indexStoredAppends(index) : storedAppends;
+                    comparison = compareWithAppend(
+                            index, payloadPosition, requireNonNull(storedAppends.get(getAppendId(index))));
                 }
-                applyComparison(machine, index, outcome);
+                applyComparison(machine, index, comparison.outcome());
+                if (results.getFailure(index) == null && !comparison.isFinal()) {
+                    matchedResends.add(toMatchedResend(index, payloadPosition));
+                }
             }
-            if (storedIndexes != null) {
-                indexIfStored(index, storedIndexes);
+            if (storedAppends != null) {
+                indexIfStored(index, payloadPosition, storedAppends);
             }
             payloadPosition += appends.getLength(index);
         }
@@ -177,28 +191,38 @@ public final class AppendCommand extends Command<AppendResults> {
     private void applyComparison(StateMachine machine, int index, Outcome<Long> outcome) {
         results.setOutcome(index, outcome);
         if (!(outcome instanceof Outcome.Failure<Long> failure)) {
-            machine.applyComparison(appends, index, /* isMatch= */ true);
+            machine.applyComparison(appends.getWriterKey(index), appends.getSequence(index), /* isMatch= */ true);
         } else if (failure.code() != ErrorCode.SEQUENCE_TOO_OLD) {
-            machine.applyComparison(appends, index, /* isMatch= */ false);
+            machine.applyComparison(appends.getWriterKey(index), appends.getSequence(index), /* isMatch= */ false);
         }
     }
 
-    private Map<AppendId, Integer> indexStoredAppends(int endIndex) {
-        Map<AppendId, Integer> indexes = new HashMap<>();
+    private Map<AppendId, StoredAppend> indexStoredAppends(int endIndex) {
+        Map<AppendId, StoredAppend> indexes = new HashMap<>();
+        int payloadPosition = 0;
         for (int index = 0; index < endIndex; index++) {
-            indexIfStored(index, indexes);
+            indexIfStored(index, payloadPosition, indexes);
+            payloadPosition += appends.getLength(index);
         }
         return indexes;
     }
 
-    private void indexIfStored(int index, Map<AppendId, Integer> indexes) {
+    private void indexIfStored(int index, int payloadPosition, Map<AppendId, StoredAppend> indexes) {
         if (results.getFailure(index) == null) {
-            indexes.putIfAbsent(getAppendId(index), index);
+            indexes.putIfAbsent(getAppendId(index), new StoredAppend(index, payloadPosition));
         }
     }
 
-    private Outcome<Long> compareWithAppend(Duplicate duplicate, int originalIndex) {
-        return duplicate.compareWith(results.getOffset(originalIndex), computeFingerprint(originalIndex));
+    private Comparison compareWithAppend(int index, int payloadPosition, StoredAppend original) {
+        long offset = results.getOffset(original.index());
+        boolean isMatch = appends.viewPayload(payloadPosition, appends.getLength(index))
+                .equals(appends.viewPayload(original.payloadPosition(), appends.getLength(original.index())));
+        return new Comparison(
+                isMatch
+                        ? new Outcome.Success<>(offset)
+                        : toFailure(AppendRejections.newResendMismatch(
+                                appends.getWriterKey(index), appends.getSequence(index), offset)),
+                /* isFinal= */ true);
     }
 
     private AppendId getAppendId(int index) {
@@ -207,6 +231,18 @@ public final class AppendCommand extends Command<AppendResults> {
 
     private long computeFingerprint(int index) {
         return WriterRow.computeFingerprint(appends.getLength(index), appends.getCrc32c(index));
+    }
+
+    private MatchedResend toMatchedResend(int index, int payloadPosition) {
+        ByteBuffer payload = appends.viewPayload(payloadPosition, appends.getLength(index));
+        return new MatchedResend(
+                index,
+                appends.getWriterKey(index),
+                appends.getGeneration(index),
+                appends.getSequence(index),
+                results.getOffset(index),
+                appends.getLength(index),
+                MatchedResend.createHasher().putBytes(payload).hash().asLong());
     }
 
     private Duplicate toDuplicate(int index) {

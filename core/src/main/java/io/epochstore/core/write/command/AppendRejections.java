@@ -28,7 +28,7 @@ final class AppendRejections {
     }
 
     static ContainerException newResendMismatch(WriterKey key, long sequence, long offset) {
-        String reason = "its length or CRC32C differs from that of the stored append at offset " + offset;
+        String reason = "its payload differs from that of the stored append at offset " + offset;
         return newRejection(ErrorCode.RESEND_MISMATCH, key, sequence, reason, offset);
     }
 

@@ -18,6 +18,7 @@ public abstract sealed class Command<T> extends PendingRequest<T>
                 ImportAttributesCommand,
                 ChangeRulesCommand,
                 SegmentCommand,
+                SetMismatchCommand,
                 UpdateAttributesCommand {
     private NameScope scope = NameScope.ALL;
     private boolean hasPublicIds;

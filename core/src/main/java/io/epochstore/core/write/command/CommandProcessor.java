@@ -164,7 +164,7 @@ public final class CommandProcessor {
         long firstSerial = nextSerial - queue.size();
         context.startTask(
                 "compare-resends",
-                () -> DuplicateLookup.findOutcomes(state, uncommitted, allDuplicates),
+                () -> DuplicateLookup.findOutcomes(state, context.epoch(), uncommitted, allDuplicates),
                 getOutcome -> {
                     // After takeUnapplied, the commands may belong to another epoch.
                     if (!queue.isEmpty() && nextSerial - queue.size() == firstSerial) {

@@ -7,6 +7,13 @@ import io.epochstore.core.api.WriterKey;
 record Duplicate(AppendId id, long generation, long fingerprint) {
     record AppendId(WriterKey writer, long sequence) {}
 
+    /** A successful {@code outcome} is final only if {@code isFinal}; otherwise the original is read and its bytes are compared. */
+    record Comparison(Outcome<Long> outcome, boolean isFinal) {
+        Comparison(Outcome<Long> outcome) {
+            this(outcome, /* isFinal= */ false);
+        }
+    }
+
     /** Returns the outcome of this retry, given the offset and the fingerprint of its original. */
     Outcome<Long> compareWith(long originalOffset, long originalFingerprint) {
         return originalFingerprint == fingerprint

@@ -5,7 +5,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -17,6 +16,7 @@ import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.write.command.Duplicate.AppendId;
+import io.epochstore.core.write.command.Duplicate.Comparison;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,10 +30,15 @@ import java.util.function.Function;
  * newest operation, so it finds an original before the same sequence of a removed writer.
  */
 final class DuplicateLookup {
-    private final SetMultimap<AppendId, Duplicate> unresolved = LinkedHashMultimap.create();
-    private final Map<Duplicate, Outcome<Long>> outcomes = new HashMap<>();
+    /** No writer has this generation. */
+    private static final long NO_GENERATION = -1;
 
-    private DuplicateLookup(List<Duplicate> duplicates) {
+    private final long epoch;
+    private final SetMultimap<AppendId, Duplicate> unresolved = LinkedHashMultimap.create();
+    private final Map<Duplicate, Comparison> outcomes = new HashMap<>();
+
+    private DuplicateLookup(long epoch, List<Duplicate> duplicates) {
+        this.epoch = epoch;
         duplicates.forEach(duplicate -> unresolved.put(duplicate.id(), duplicate));
     }
 
@@ -42,31 +47,31 @@ final class DuplicateLookup {
      *
      * @param uncommitted the applied operations that {@code state} may lack, in log order
      */
-    static Function<Duplicate, Outcome<Long>> findOutcomes(
-            CommittedState state, List<LogHeader> uncommitted, List<Duplicate> duplicates) {
-        var lookup = new DuplicateLookup(duplicates);
-        lookup.searchLog(uncommitted);
+    static Function<Duplicate, Comparison> findOutcomes(
+            CommittedState state, long epoch, List<LogHeader> uncommitted, List<Duplicate> duplicates) {
+        var lookup = new DuplicateLookup(epoch, duplicates);
+        lookup.searchLog(uncommitted, /* isUncommitted= */ true);
         try {
             var _ = state.read(lookup::searchSnapshot);
         } catch (CorruptObjectException failure) {
             // It is retryable, because it also reaches duplicates whose own rows are readable.
-            Outcome<Long> refusal = Command.toFailure(DamageRegistry.toMutationError(failure, Duration.ZERO));
+            var refusal = new Comparison(Command.toFailure(DamageRegistry.toMutationError(failure, Duration.ZERO)));
             lookup.unresolved.values().forEach(duplicate -> lookup.outcomes.put(duplicate, refusal));
         }
         return lookup::getOutcome;
     }
 
     /** A row of format 1, or one that a repair has rebuilt, can lack the original. */
-    private Outcome<Long> getOutcome(Duplicate duplicate) {
-        Outcome<Long> outcome = outcomes.get(duplicate);
+    private Comparison getOutcome(Duplicate duplicate) {
+        Comparison outcome = outcomes.get(duplicate);
         return outcome != null
                 ? outcome
-                : Command.toFailure(AppendRejections.newTooOld(
-                        duplicate.id().writer(), duplicate.id().sequence()));
+                : new Comparison(Command.toFailure(AppendRejections.newTooOld(
+                        duplicate.id().writer(), duplicate.id().sequence())));
     }
 
     private DuplicateLookup searchSnapshot(Snapshot snapshot) {
-        searchLog(Lists.transform(snapshot.log(), LiveChunk::getHeader));
+        searchLog(Lists.transform(snapshot.log(), LiveChunk::getHeader), /* isUncommitted= */ false);
         ListMultimap<WriterKey, AppendId> idsByWriter = Multimaps.index(unresolved.keySet(), AppendId::writer);
         snapshot.tables()
                 .forEachWriter(
@@ -75,7 +80,7 @@ final class DuplicateLookup {
         return this;
     }
 
-    private void searchLog(List<LogHeader> headers) {
+    private void searchLog(List<LogHeader> headers, boolean isUncommitted) {
         List<Long> segmentIds = unresolved.keySet().stream()
                 .map(id -> id.writer().segmentId())
                 .distinct()
@@ -85,25 +90,30 @@ final class DuplicateLookup {
                 return;
             }
             for (long segmentId : segmentIds) {
-                header.findSegment(segmentId).ifPresent(section -> searchOperations(section.decodeOperations()));
+                header.findSegment(segmentId)
+                        .ifPresent(section -> searchOperations(
+                                section.decodeOperations(),
+                                isUncommitted || header.key().epoch() < epoch));
             }
         }
     }
 
-    private void searchOperations(List<LogOperation> operations) {
+    private void searchOperations(List<LogOperation> operations, boolean mayLackReply) {
         for (LogOperation operation : operations.reversed()) {
             if (operation instanceof LogOperation.AppendData append) {
                 resolveDuplicates(
                         new AppendId(append.getWriterKey(), append.sequence()),
                         append.offset(),
-                        WriterRow.computeFingerprint(append.length(), append.crc32c()));
+                        WriterRow.computeFingerprint(append.length(), append.crc32c()),
+                        mayLackReply ? append.generation() : NO_GENERATION);
             } else if (operation instanceof LogOperation.ImportWriter imported) {
                 WriterProgress progress = imported.progress();
                 for (int index = 0; index < progress.recentOffsets().length(); index++) {
                     resolveDuplicates(
                             new AppendId(imported.getWriterKey(), progress.getFirstRetryableSequence() + index),
                             progress.recentOffsets().get(index),
-                            progress.recentFingerprints().get(index));
+                            progress.recentFingerprints().get(index),
+                            NO_GENERATION);
                 }
             }
         }
@@ -112,14 +122,22 @@ final class DuplicateLookup {
     private void searchRow(WriterRow row, List<AppendId> ids) {
         for (AppendId id : ids) {
             row.findFingerprint(id.sequence())
-                    .ifPresent(fingerprint ->
-                            resolveDuplicates(id, row.findOffset(id.sequence()).orElseThrow(), fingerprint));
+                    .ifPresent(fingerprint -> resolveDuplicates(
+                            id, row.findOffset(id.sequence()).orElseThrow(), fingerprint, NO_GENERATION));
         }
     }
 
-    private void resolveDuplicates(AppendId id, long offset, long fingerprint) {
+    /**
+     * A duplicate of {@code retransmittingGeneration} repeats what that generation had in flight at a takeover or a broken stream. All
+     * writers send those at once, and reading their originals would extend the failover.
+     */
+    private void resolveDuplicates(AppendId id, long offset, long fingerprint, long retransmittingGeneration) {
         unresolved
                 .removeAll(id)
-                .forEach(duplicate -> outcomes.put(duplicate, duplicate.compareWith(offset, fingerprint)));
+                .forEach(duplicate -> outcomes.put(
+                        duplicate,
+                        new Comparison(
+                                duplicate.compareWith(offset, fingerprint),
+                                duplicate.generation() == retransmittingGeneration)));
     }
 }

@@ -280,9 +280,22 @@ final class StateMachine {
         return offset;
     }
 
-    /** Records the comparison of the duplicate at {@code index} with its original. */
-    void applyComparison(AppendColumns appends, int index, boolean isMatch) {
-        writers.applyComparison(appends, index, isMatch).ifPresent(log::addOperation);
+    /** Records the comparison of a duplicate with its original. */
+    void applyComparison(WriterKey key, long sequence, boolean isMatch) {
+        writers.applyComparison(key, sequence, isMatch).ifPresent(log::addOperation);
+    }
+
+    /** Returns whether {@code resend}, whose rows are pinned, would still be a duplicate. */
+    boolean isRetryable(MatchedResend resend) {
+        if (findSegment(resend.writer().segmentId())
+                .filter(segment -> !segment.isDeleted())
+                .isEmpty()) {
+            return false;
+        }
+        int writer = writers.findOrInsertRow(resend.writer());
+        return writers.exists(writer)
+                && writers.getGeneration(writer) == resend.generation()
+                && writers.getFirstRetryableSequence(writer) <= resend.sequence();
     }
 
     private ContainerException newUnprovedSequence(WriterKey key, int writer) {

@@ -76,16 +76,10 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
     }
 
     /** Records the comparison of a resend with its original, and returns the operation that makes a change durable. */
-    Optional<LogOperation> applyComparison(AppendColumns appends, int index, boolean isMatch) {
-        int row = findWriter(appends, index);
-        WriterKey key = appends.getWriterKey(index);
+    Optional<LogOperation> applyComparison(WriterKey key, long sequence, boolean isMatch) {
+        int row = findOrInsertRow(key);
         var change = new LogOperation.SetMismatch(
-                key.segmentId(),
-                key.writerId(),
-                getGeneration(row),
-                getLastSequence(row),
-                appends.getSequence(index),
-                !isMatch);
+                key.segmentId(), key.writerId(), getGeneration(row), getLastSequence(row), sequence, !isMatch);
         RareFields fields = getRareFields(row);
         if (fields.mismatchBits().testBit(change.getBitIndex()) == change.isMismatch()) {
             return Optional.empty();

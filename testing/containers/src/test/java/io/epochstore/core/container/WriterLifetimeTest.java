@@ -11,7 +11,6 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -219,23 +218,6 @@ class WriterLifetimeTest {
             assertThat(cluster.await(container.append(
                             List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
                     .containsExactly(new Outcome.Success<>(0L), new Outcome.Success<>(3L));
-        });
-    }
-
-    @Test
-    void resendWithAnotherPayloadOfEqualLengthAndChecksumIsRefused() {
-        runScenario(cluster -> {
-            Container container = cluster.openContainer("a");
-            Writer writer = cluster.createSegment(container, "truck");
-            cluster.append(container, writer.newAppend(1, "vrsvxkqp"));
-
-            List<Outcome<Long>> outcomes =
-                    cluster.await(container.append(List.of(writer.newAppend(1, "edknxurb")), () -> {}));
-
-            assertThat(cluster.readAll(container, writer)).isEqualTo("vrsvxkqp");
-            KnownBug.expectFailure(
-                    "bug-resend-with-equal-checksum",
-                    () -> assertThat(outcomes).singleElement().isInstanceOf(Outcome.Failure.class));
         });
     }
 

@@ -1,0 +1,162 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resends whose payload has the length and CRC32C of the original. */
+class ResendComparisonTest {
+    private static final String ORIGINAL = "vrsvxkqp";
+    private static final String COLLIDING = "edknxurb";
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, false, false",
+        "false, false, true",
+        "false, true, true",
+        "true, false, false",
+        "true, true, false",
+        "true, true, true"
+    })
+    void resendWithAnotherPayloadOfEqualLengthAndChecksumIsRefused(
+            boolean afterCheckpoint, boolean afterTakeover, boolean isReopened) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer opened = cluster.createSegment(first, "truck");
+            cluster.append(first, opened.newAppend(1, ORIGINAL));
+            if (afterCheckpoint) {
+                cluster.await(first.checkpointNow());
+            }
+            Container container = afterTakeover ? cluster.openContainer("b") : first;
+            Writer writer = isReopened ? cluster.openWriter(container, opened.segmentId(), opened.writerId()) : opened;
+
+            cluster.assertFailure(
+                    ErrorCode.RESEND_MISMATCH, cluster.startAppend(container, writer.newAppend(1, COLLIDING)));
+
+            Container last = cluster.openContainer("c");
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(last, writer.newAppend(2, "two")));
+            assertThat(cluster.append(last, writer.newAppend(1, ORIGINAL))).isZero();
+            assertThat(cluster.append(last, writer.newAppend(2, "two"))).isEqualTo(8);
+            assertThat(cluster.readAll(last, writer)).isEqualTo(ORIGINAL + "two");
+        });
+    }
+
+    @Test
+    void resendsAreComparedWithAnOriginalOfTheSameBatch() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+
+            List<Object> outcomes = appendBatch(
+                    cluster,
+                    container,
+                    writer.newAppend(1, ORIGINAL),
+                    writer.newAppend(1, ORIGINAL),
+                    writer.newAppend(1, COLLIDING));
+
+            assertThat(outcomes).containsExactly(0L, 0L, ErrorCode.RESEND_MISMATCH);
+        });
+    }
+
+    /** The first original is truncated, and {@code gapBytes} of another writer follow each. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60_000, 70_000})
+    void eachRetainedOriginalOfABatchIsCompared(int gapBytes) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            Writer other = cluster.openWriter(container, writer.segmentId(), new UUID(7, 7));
+            for (int sequence = 1; sequence <= 4; sequence++) {
+                cluster.append(container, writer.newAppend(sequence, ORIGINAL));
+                cluster.append(container, other.newAppend(sequence, "x".repeat(gapBytes)));
+            }
+            cluster.await(container.truncateSegment(writer.segmentId(), 8));
+
+            List<Object> outcomes = appendBatch(
+                    cluster,
+                    container,
+                    writer.newAppend(1, ORIGINAL),
+                    writer.newAppend(2, ORIGINAL),
+                    writer.newAppend(3, COLLIDING),
+                    writer.newAppend(4, ORIGINAL));
+
+            assertThat(outcomes).containsExactly(0L, 8L + gapBytes, ErrorCode.RESEND_MISMATCH, 3 * (8L + gapBytes));
+        });
+    }
+
+    @Test
+    void retransmissionAfterATakeoverReadsNoOriginal() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, ORIGINAL));
+            Container second = cluster.openContainer("b");
+
+            assertThat(cluster.append(second, writer.newAppend(1, ORIGINAL))).isZero();
+
+            assertThat(second.getStatus().load().readBytes()).isZero();
+        });
+    }
+
+    @Test
+    void resendSucceedsWhileTheChunkOfItsOriginalIsUnreachable() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, ORIGINAL));
+            cluster.await(first.checkpointNow());
+            Container second = cluster.openContainer("b");
+            var failedReadCount = new AtomicInteger();
+            cluster.injectFault(
+                    request -> request.key().matches(".*/(pack|segment)/.*")
+                            && request.operation() == StoreRequest.Operation.READ
+                            && failedReadCount.incrementAndGet() > 0,
+                    new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT));
+
+            assertThat(cluster.append(second, writer.newAppend(1, ORIGINAL))).isZero();
+
+            assertThat(failedReadCount).hasPositiveValue();
+            cluster.clearFaults();
+        });
+    }
+
+    @Test
+    void resendWithAnotherPayloadIsRefusedAfterTheTruncationOfItsOriginal() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, ORIGINAL));
+            cluster.await(container.truncateSegment(writer.segmentId(), 8));
+
+            List<Object> outcomes = appendBatch(cluster, container, writer.newAppend(1, COLLIDING));
+
+            KnownBug.expectFailure(
+                    "bug-resend-with-equal-checksum",
+                    () -> assertThat(outcomes).containsExactly(ErrorCode.RESEND_MISMATCH));
+        });
+    }
+
+    /** Returns the offset or the error code of each append. */
+    private static List<Object> appendBatch(TestCluster cluster, Container container, Append... appends) {
+        return cluster.await(container.append(List.of(appends), () -> {})).stream()
+                .<Object>map(outcome ->
+                        outcome instanceof Outcome.Failure<Long> failure ? failure.code() : outcome.getOrThrow())
+                .toList();
+    }
+}
