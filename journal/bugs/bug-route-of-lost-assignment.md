@@ -10,5 +10,9 @@
   process does. A wrong return costs one redirect. Earlier clients still need a restart. Two tests of `RoutingFailoverTest`, `returnsToOlderEpoch...`, hang without it.
 - **Test.** `DiscardedRoutesTest`. The seed passed with this fix alone.
 
-**Undone.** The return to an older route after its successor's node has left is removed again. It also applied to an address that had never been in the list of live nodes, such as a proxy or a new node,
-and so replaced forwarding with calls to the former owner (`OwnerPathTest`, `FailureIsolationTest`). Its own test also failed on a busy machine, which was not traced. That case is open, and the test is expected to fail.
+**A first version was undone.** It returned to the last superseded route whenever the failed address was not in the list of live nodes. That also applied to a proxy or a new node,
+and so replaced forwarding with calls to the former owner (`OwnerPathTest`, `FailureIsolationTest`). It also had one list for both watches, so the first update of a late watch could undo the other's.
+
+**The second version** keeps the routes and the live nodes of each watch. After a failure at an address that was once listed, it adopts the serving route of a watch that is not stale and no longer lists that address.
+In an ordinary failover that watch has the failed node's route too, so nothing changes (`ordinaryFailoverDoesNotReturnToTheFormerOwner`).
+An address that no update has ever listed still keeps its route. That needs a redirect to a node that had joined only the lost assignment, and a client that watched no node with that assignment.

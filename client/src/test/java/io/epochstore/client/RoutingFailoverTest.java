@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.append.WriterSession;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
-import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentResponse;
 import java.time.Duration;
@@ -104,15 +102,26 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
         nodeC.takeAppend();
 
         nodeC.close();
-        nodeA.sendUpdate(RoutingUpdate.newBuilder()
-                .addAllNodeAddresses(List.of(nodeA.getAddress(), nodeB.getAddress()))
-                .build());
+        nodeA.publishMembers(nodeA, nodeB);
 
-        boolean hasReturned = nodeA.appends.poll(3, TimeUnit.SECONDS) != null;
+        nodeA.takeAppend().acknowledge(5);
+        assertThat(result.join().offset()).isEqualTo(5);
+    }
 
-        assertThat(result).isNotDone();
-        KnownBug.expectFailure(
-                "bug-route-of-lost-assignment", () -> assertThat(hasReturned).isTrue());
+    @Test
+    void ordinaryFailoverDoesNotReturnToTheFormerOwner() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        nodeA.takeAppend();
+        publishRoute(nodeC.createRoute(0, 2, true));
+        nodeC.takeAppend();
+
+        nodeC.close();
+        List.of(nodeA, nodeB).forEach(node -> node.publishMembers(nodeA, nodeB));
+        assertThat(nodeA.appends.poll(1, TimeUnit.SECONDS)).isNull();
+        publishRoute(nodeB.createRoute(0, 3, true));
+
+        nodeB.takeAppend().acknowledge(5);
+        assertThat(result.join().offset()).isEqualTo(5);
     }
 
     @Test

@@ -60,6 +60,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -139,6 +140,14 @@ final class ScriptedNode implements AutoCloseable {
     synchronized void publishRoute(Route route) {
         routes.addRoutes(route);
         sendUpdate(RoutingUpdate.newBuilder().addRoutes(route).build());
+    }
+
+    /** Replaces the live nodes, for the current watches and for later ones. */
+    synchronized void publishMembers(ScriptedNode... members) {
+        List<String> addresses =
+                Arrays.stream(members).map(ScriptedNode::getAddress).toList();
+        routes.clearNodeAddresses().addAllNodeAddresses(addresses);
+        sendUpdate(RoutingUpdate.newBuilder().addAllNodeAddresses(addresses).build());
     }
 
     synchronized void sendUpdate(RoutingUpdate update) {

@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Route;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,21 @@ import org.jspecify.annotations.Nullable;
  * epoch is tentative: the takeover may fail, so a failure at that node restores the last serving route.
  *
  * <p>After ZooKeeper has lost data, the real owner may serve a lower epoch than a process that has ended. So a route yields to an
- * older one if its node keeps redirecting to that. If that is wrong, the older owner redirects the client back.
+ * older one if its node has left the cluster, or keeps redirecting to that. If that is wrong, the older owner redirects the client back.
  */
 public final class ContainerRoute extends Destination {
+    private final Function<String, Optional<Route>> replacementFinder;
     private @Nullable Route servingRoute;
     private @Nullable Route tentativeRoute;
     private boolean handoffPending;
 
     /** The redirect of the last failure at the serving route's node. */
     private Route lastRedirect = Route.getDefaultInstance();
+
+    /** {@code replacementFinder} returns the container's serving route if the node at the given address has left the cluster. */
+    ContainerRoute(Function<String, Optional<Route>> replacementFinder) {
+        this.replacementFinder = replacementFinder;
+    }
 
     /** Returns whether the previous owner redirected this route, and may still acknowledge what it has accepted. */
     public boolean isHandoffPending() {
@@ -85,6 +92,8 @@ public final class ContainerRoute extends Destination {
         }
         if (redirect.getServing() && redirect.equals(lastRedirect)) {
             servingRoute = redirect;
+        } else {
+            servingRoute = replacementFinder.apply(failedAddress).orElse(servingRoute);
         }
         lastRedirect = redirect;
     }

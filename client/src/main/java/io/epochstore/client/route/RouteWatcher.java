@@ -11,8 +11,10 @@ import io.epochstore.client.loop.EventLoop;
 import io.epochstore.client.loop.ScheduledTask;
 import io.epochstore.client.path.ClusterView;
 import io.epochstore.client.path.WatchTimeout;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
@@ -20,6 +22,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,6 +72,9 @@ public final class RouteWatcher implements ClusterView {
 
     /** The latest result of each address whose watch has failed to start since the last update from any node. */
     private final Map<String, ErrorDetail> failuresSinceUpdate = new TreeMap<>();
+
+    /** The known addresses that any update has listed as live. A proxy, or a node that has just joined, is not among them. */
+    private final Set<String> memberAddresses = new HashSet<>();
 
     private List<String> liveAddresses = List.of();
     private ScheduledTask connectTimer = ScheduledTask.NONE;
@@ -205,10 +211,24 @@ public final class RouteWatcher implements ClusterView {
         candidates.addAll(added);
         candidates.addAll(previous);
         liveAddresses = nodeAddresses;
+        memberAddresses.addAll(nodeAddresses);
+        memberAddresses.retainAll(known);
         connectedAddresses.retainAll(known);
         denyingAddresses.retainAll(known);
         dispatcher.retainConnections(known);
         watches.forEach(Watch::connectIfIdle);
+    }
+
+    /** Returns the serving route of a container according to a watched node for which {@code ownerAddress} has left the cluster. */
+    private Optional<Route> findReplacementRoute(int containerId, String ownerAddress) {
+        if (!memberAddresses.contains(ownerAddress)) {
+            return Optional.empty();
+        }
+        return watches.stream()
+                .filter(watch -> !watch.stale && !watch.nodeAddresses.contains(ownerAddress))
+                .flatMap(watch -> Stream.ofNullable(watch.latestRoutes.get(containerId))
+                        .filter(route -> route.getServing() && watch.nodeAddresses.contains(route.getAddress())))
+                .max(Routing.VERSION_ORDER);
     }
 
     private void startSearchWatches() {
@@ -239,6 +259,11 @@ public final class RouteWatcher implements ClusterView {
     private final class Watch implements NodeCall.Handler<RoutingUpdate> {
         private final Backoff backoff = new Backoff();
         private final WatchTimeout timeout = new WatchTimeout();
+
+        /** By container, the routes of this call's node. The table may have higher versions from other nodes. */
+        private final Map<Integer, Route> latestRoutes = new HashMap<>();
+
+        private List<String> nodeAddresses = List.of();
         private ScheduledTask reconnectTimer = ScheduledTask.NONE;
         private @Nullable String address;
         private boolean responsive;
@@ -277,12 +302,18 @@ public final class RouteWatcher implements ClusterView {
             address = null;
             responsive = false;
             stale = false;
+            latestRoutes.clear();
+            nodeAddresses = List.of();
         }
 
         @Override
         public void onResponse(RoutingUpdate update) {
             if (table == null) {
-                table = new RoutingTable(update.getClusterId(), update.getContainerCount(), dispatcher.getExceptions());
+                table = new RoutingTable(
+                        update.getClusterId(),
+                        update.getContainerCount(),
+                        dispatcher.getExceptions(),
+                        containerId -> new ContainerRoute(owner -> findReplacementRoute(containerId, owner)));
                 dispatcher.setCluster(update.getClusterId(), RouteWatcher.this);
                 connectTimer.cancel();
             }
@@ -308,9 +339,12 @@ public final class RouteWatcher implements ClusterView {
             if (responsiveNode.getAddress() == null || (!stale && isStale(responsiveNode.getAddress()))) {
                 responsiveNode.publishAddress(requireNonNull(address));
             }
-            update.getRoutesList()
-                    .forEach(route -> routes.getRoute(route.getContainerId()).offerRoute(route));
+            for (Route route : update.getRoutesList()) {
+                latestRoutes.put(route.getContainerId(), route);
+                routes.getRoute(route.getContainerId()).offerRoute(route);
+            }
             if (update.getNodeAddressesCount() > 0) {
+                nodeAddresses = update.getNodeAddressesList();
                 updateCandidates(update.getNodeAddressesList(), routes);
             }
             firstTable.complete(routes);

@@ -10,6 +10,8 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Receipt;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The routes of all containers. The look-ups are thread-safe; the routes are confined to the event loop. */
@@ -18,10 +20,14 @@ public final class RoutingTable {
     private final String clusterId;
     private final List<ContainerRoute> routes;
 
-    RoutingTable(String clusterId, int containerCount, ExceptionFactory exceptions) {
+    RoutingTable(
+            String clusterId,
+            int containerCount,
+            ExceptionFactory exceptions,
+            IntFunction<ContainerRoute> routeFactory) {
         this.exceptions = exceptions;
         this.clusterId = clusterId;
-        this.routes = Stream.generate(ContainerRoute::new).limit(containerCount).toList();
+        this.routes = IntStream.range(0, containerCount).mapToObj(routeFactory).toList();
     }
 
     public String getClusterId() {
