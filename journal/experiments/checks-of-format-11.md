@@ -35,7 +35,7 @@ A mutant's named test now also runs on the original. Of the first 159 on 7e32b77
 | `retention-ignores-repair` | A second rule refused the truncation | A test of a repair that loses no operation |
 | `commit-time-steps-back` | No seed had failed after 20 minutes | It names `RetentionTest` |
 | `lease-starts-at-response` | It did not compile | Corrected |
-| `witness-ignores-reconnection` | Not traced | None |
+| `witness-ignores-reconnection` | An ownership probe of the simulated container recorded its position again | It names `TransactionConnectionTest`, whose new case makes no probe |
 
 Of the other 68 on f4168447, 56 were caught. `merge-releases-unmoved-extents` ends in an exception instead of an invariant, which does not count. In all, 213 of 225 were caught.
 These had no result on f4168447 when the run's time ended: `ignore-restored-object`, `marker-ignores-grace`, `peer-position-ignored`, `prefix-drops-evicted-commit`, `publish-after-other-backup`, `retention-uses-replaced-policy`,

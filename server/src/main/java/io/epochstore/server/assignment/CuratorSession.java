@@ -143,6 +143,23 @@ public final class CuratorSession implements ZooKeeperSession {
     @Override
     public void setData(List<Update> updates) throws Exception {
         List<Op> operations = toOperations(updates);
+        try {
+            executeTransaction(operations);
+        } catch (KeeperException.ConnectionLossException loss) {
+            if (!(loss.getCause() instanceof TransactionConnection.ReplacedException)) {
+                throw loss;
+            }
+            try {
+                executeTransaction(operations);
+            } catch (KeeperException repeated) {
+                // A conflict may be the effect of the first attempt, so the outcome stays unknown.
+                loss.addSuppressed(repeated);
+                throw loss;
+            }
+        }
+    }
+
+    private void executeTransaction(List<Op> operations) throws Exception {
         Optional<TransactionConnection> connection =
                 transactions.selectConnection().get();
         if (connection.isPresent()) {

@@ -28,7 +28,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.jute.BinaryInputArchive;
 import org.apache.jute.BinaryOutputArchive;
 import org.apache.zookeeper.ClientCnxn;
@@ -58,6 +60,9 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int PING_INTERVAL_MILLIS = SILENCE_TIMEOUT_MILLIS / 3;
 
+    /** A transaction without a response for this long is overdue: either the server's disk is slow, or the connection drops packets. */
+    private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
     private static final int PASSWORD_BYTES = 16;
 
@@ -68,12 +73,27 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** With TLS, the channel stays open until it has sent its last message. */
     private volatile boolean closing;
 
+    private volatile Consumer<Future<?>> overdueListener = _ -> {};
+
+    /** Whether the previous transaction was overdue too, which indicates a slow disk. */
+    private volatile boolean slow;
+
     // Confined to the channel's loop.
     private final Queue<PendingTransaction> pending = new ArrayDeque<>();
     private int lastXid;
     private boolean sessionCreated;
+    private boolean overdueCheckScheduled;
 
-    private record PendingTransaction(int xid, CompletableFuture<Void> result) {}
+    private record PendingTransaction(int xid, long overdueNanos, CompletableFuture<Void> result) {}
+
+    /** The failure of the transactions in flight after {@link #closeAsReplaced}. Their outcome is unknown. */
+    static final class ReplacedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ReplacedException() {
+            super("the server has answered a new connection before this one");
+        }
+    }
 
     /** Starts connecting to the resolved address {@code server}. */
     TransactionConnection(InetSocketAddress server, ZooKeeperSecurity security, EventLoop eventLoop) {
@@ -116,6 +136,16 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return establishment;
     }
 
+    /**
+     * Calls {@code listener} on the event loop with the result of each overdue transaction, unless the previous one was overdue too.
+     *
+     * @param followsOverdueTransaction whether the first transaction counts as following an overdue one
+     */
+    void setOverdueListener(Consumer<Future<?>> listener, boolean followsOverdueTransaction) {
+        overdueListener = listener;
+        slow = followsOverdueTransaction;
+    }
+
     boolean isOpen() {
         return !closing && channel.isOpen();
     }
@@ -132,7 +162,8 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 return;
             }
             lastXid = lastXid % Integer.MAX_VALUE + 1;
-            pending.add(new PendingTransaction(lastXid, result));
+            pending.add(new PendingTransaction(lastXid, System.nanoTime() + OVERDUE_NANOS, result));
+            scheduleOverdueCheck();
             writePacket(new RequestHeader(lastXid, OpCode.multi), new MultiOperationRecord(operations));
         });
         return result;
@@ -142,6 +173,14 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
     void close() {
         closing = true;
         var _ = channel.close();
+    }
+
+    /** Like {@link #close}, but the transactions in flight fail with {@link ReplacedException}. */
+    void closeAsReplaced() {
+        channel.eventLoop().execute(() -> {
+            close();
+            failRequests(new ReplacedException());
+        });
     }
 
     @Override
@@ -174,7 +213,10 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         var response = new MultiResponse();
         response.deserialize(input, "response");
-        completeTransaction(response, pending.remove().result());
+        PendingTransaction answered = pending.remove();
+        slow = isOverdue(answered);
+        scheduleOverdueCheck();
+        completeTransaction(response, answered.result());
     }
 
     @Override
@@ -195,6 +237,28 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         close();
         failRequests(cause);
+    }
+
+    /** One timer serves all transactions, since every commit is one. */
+    private void scheduleOverdueCheck() {
+        if (!overdueCheckScheduled && !slow && !pending.isEmpty()) {
+            overdueCheckScheduled = true;
+            long delayNanos = pending.element().overdueNanos() - System.nanoTime();
+            var _ = channel.eventLoop().schedule(this::reportOverdueTransaction, delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void reportOverdueTransaction() {
+        overdueCheckScheduled = false;
+        if (!slow && !pending.isEmpty() && isOverdue(pending.element())) {
+            slow = true;
+            overdueListener.accept(pending.element().result());
+        }
+        scheduleOverdueCheck();
+    }
+
+    private static boolean isOverdue(PendingTransaction transaction) {
+        return System.nanoTime() - transaction.overdueNanos() >= 0;
     }
 
     private void openSession() {

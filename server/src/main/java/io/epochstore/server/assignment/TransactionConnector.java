@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,15 +63,14 @@ final class TransactionConnector {
                     && (attempt.connection().isOpen() || !attempt.result().isDone())) {
                 return failing ? NO_CONNECTION : attempt.result();
             }
-            long nowNanos = System.nanoTime();
-            if (attempt != null && failing && nowNanos - attempt.startNanos() < RETRY_INTERVAL.toNanos()) {
+            if (attempt != null && failing && System.nanoTime() - attempt.startNanos() < RETRY_INTERVAL.toNanos()) {
                 return NO_CONNECTION;
             }
             Optional<TransactionConnection> opened = connectionFactory.get();
             if (opened.isEmpty()) {
                 return NO_CONNECTION;
             }
-            started = new Attempt(opened.get(), nowNanos, new CompletableFuture<>());
+            started = createAttempt(opened.get(), /* isReplacement= */ false);
             attempt = started;
             selected = failing ? NO_CONNECTION : started.result();
         }
@@ -86,6 +86,44 @@ final class TransactionConnector {
             attempt.connection().close();
             attempt = null;
         }
+    }
+
+    /** A replacement does not report its first transaction, so that a server with local sessions and a slow disk can complete one. */
+    private Attempt createAttempt(TransactionConnection connection, boolean isReplacement) {
+        var created = new Attempt(connection, System.nanoTime(), new CompletableFuture<>());
+        connection.setOverdueListener(transaction -> openReplacement(created, transaction), isReplacement);
+        return created;
+    }
+
+    /**
+     * A server commits a new session after the writes that it has already received. If it does so while {@code overdue} has no
+     * response, the connection of {@code suspect} drops packets, and otherwise the disk is slow.
+     */
+    private void openReplacement(Attempt suspect, Future<?> overdue) {
+        connectionFactory.get().ifPresent(connection -> {
+            Attempt replacement = createAttempt(connection, /* isReplacement= */ true);
+            Futures.addCallback(
+                    connection.whenEstablished(),
+                    _ -> {
+                        if (!overdue.isDone() && tryReplaceAttempt(suspect, replacement)) {
+                            LOG.warn(
+                                    "The connection for transactions is silent although ZooKeeper answers, and is replaced");
+                            endAttempt(replacement, true);
+                            suspect.connection().closeAsReplaced();
+                        } else {
+                            connection.close();
+                        }
+                    },
+                    failure -> LOG.debug("The replacement of the connection for transactions failed", failure));
+        });
+    }
+
+    private synchronized boolean tryReplaceAttempt(Attempt expected, Attempt replacement) {
+        if (!expected.equals(attempt)) {
+            return false;
+        }
+        attempt = replacement;
+        return true;
     }
 
     private void endAttempt(Attempt ended, boolean established) {

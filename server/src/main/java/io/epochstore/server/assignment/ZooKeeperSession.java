@@ -51,7 +51,7 @@ public interface ZooKeeperSession extends AutoCloseable {
     /** Creates a znode and its missing parents. */
     void create(String path, CreateMode mode, ByteString data) throws Exception;
 
-    /** Applies all of {@code updates} or none. */
+    /** Applies all of {@code updates} or none. They must be idempotent, or one must have an expected version, since a silent connection is replaced. */
     void setData(List<Update> updates) throws Exception;
 
     /**

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.RetentionPause;
-import io.epochstore.knownbug.KnownBug;
+import io.epochstore.core.witness.NodeWitness;
+import io.epochstore.core.witness.WitnessPeers;
+import io.epochstore.core.witness.WitnessUnavailableException;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
@@ -24,10 +28,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -41,6 +48,9 @@ import org.junit.jupiter.api.io.TempDir;
 class TransactionConnectionTest {
     private static final String PATH = "/epochstore/position";
     private static final ZooKeeperSecurity OWNER = new ZooKeeperSecurity(null, "owner:password");
+
+    /** The proxy then refuses a third connection, which would overtake a write that it holds for over a second. */
+    private static final int NO_REPLACEMENT_CONNECTION_COUNT = 2;
 
     private final EventLoopPool eventLoops = new EventLoopPool("test-loop", 1);
     private final Scheduler tasks = SystemEnvironment.create().scheduler();
@@ -102,9 +112,45 @@ class TransactionConnectionTest {
         assertThat(writeUntilNoTaskStarts()).isGreaterThan(version);
     }
 
+    /** No commit or ownership probe follows the reconnection, so nothing else would write the position again. */
+    @Test
+    void positionThatZooKeeperHasLostIsRestoredAfterTheReconnection() throws Exception {
+        var position = new TakeoverHint(1, 2, 7, new UUID(0, 1));
+        var positions = new PositionZnodes(session, "cluster", () -> ClusterView.createEmpty(1), new ResponseMonitor());
+        try (var witness =
+                NodeWitness.start(positions, new NoPeers(), SystemEnvironment.create(), () -> Long.MIN_VALUE)) {
+            witness.openContainer(0).recordPosition(position).join();
+            awaitPosition(positions, position);
+            session.setData(List.of(new Update(
+                    ClusterZnodes.getClusterPath("cluster") + "/positions/0",
+                    ByteString.EMPTY,
+                    ZooKeeperSession.ANY_VERSION)));
+
+            int port = server.getAddress().getPort();
+            server.close();
+            server = startServer(port);
+
+            awaitPosition(positions, position);
+        }
+    }
+
+    private static void awaitPosition(PositionZnodes positions, TakeoverHint expected) throws InterruptedException {
+        while (!hasPosition(positions, expected)) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static boolean hasPosition(PositionZnodes positions, TakeoverHint expected) {
+        try {
+            return positions.readRegister(0).content().position().equals(expected);
+        } catch (WitnessUnavailableException _) {
+            return false;
+        }
+    }
+
     @Test
     void pendingWritesDelayNoRead() throws Exception {
-        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), NO_REPLACEMENT_CONNECTION_COUNT);
                 CuratorSession proxied = startProxiedSession(proxy)) {
             var received = new CompletableFuture<Boolean>();
             var released = new CompletableFuture<Boolean>();
@@ -125,7 +171,7 @@ class TransactionConnectionTest {
 
     @Test
     void memberIsNotStaleWhileItsFirstWriteOfTheAssignmentIsPending() throws Exception {
-        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), NO_REPLACEMENT_CONNECTION_COUNT);
                 var coordinator = new Coordinator(
                         new CuratorSession("127.0.0.1:" + proxy.getPort(), OWNER, eventLoops),
                         SystemEnvironment.create(),
@@ -178,25 +224,65 @@ class TransactionConnectionTest {
         }
     }
 
+    /** Without a replacement, the write fails when its connection times out. */
     @Test
     void writeOnASilentConnectionIsRepeated() throws Exception {
+        writeOnSilentConnection(() -> {}, write -> assertThat(write).succeedsWithin(Duration.ofSeconds(30)));
+
+        assertThat(session.getData(PATH, null))
+                .isEqualTo(new ZooKeeperSession.Znode(ByteString.copyFromUtf8("stored"), 1));
+    }
+
+    /** The other session has the effect of a first attempt whose response is dropped. */
+    @Test
+    void conflictOfARepeatedWriteIsAnUnknownOutcome() throws Exception {
+        writeOnSilentConnection(
+                () -> write(createUpdate("stored", 0)).join(),
+                write -> assertThatThrownBy(write::get)
+                        .cause()
+                        .isInstanceOf(KeeperException.ConnectionLossException.class)
+                        .satisfies(loss -> assertThat(loss.getSuppressed())
+                                .hasExactlyElementsOfTypes(KeeperException.BadVersionException.class)));
+    }
+
+    /** The proxy establishes each session at once and delays each write, like a slow server with local sessions. */
+    @Test
+    void consecutiveSlowWritesReplaceTheConnectionOnlyOnce() throws Exception {
+        try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
+                CuratorSession proxied = startProxiedSession(proxy)) {
+            var transactionCount = new AtomicInteger();
+            proxy.setTransactionFilter(() -> {
+                transactionCount.incrementAndGet();
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1500));
+                return true;
+            });
+
+            for (int index = 0; index < 2; index++) {
+                proxied.setData(List.of(createUpdate("stored", ZooKeeperSession.ANY_VERSION)));
+            }
+
+            assertThat(transactionCount).hasValueBetween(2, 3);
+        }
+    }
+
+    /** Drops the first transaction and all later packets of its connection, runs {@code onDrop}, and checks the write's result. */
+    private void writeOnSilentConnection(Runnable onDrop, Consumer<Future<Boolean>> resultCheck) throws Exception {
         try (var proxy = new ZooKeeperProxy(server.getAddress().getPort(), Integer.MAX_VALUE);
                 CuratorSession proxied = startProxiedSession(proxy)) {
             var received = new CompletableFuture<Boolean>();
+            var dropHandled = new CompletableFuture<Boolean>();
             var released = new CompletableFuture<Boolean>();
-            // Blocks only the connection of the first transaction.
-            proxy.setTransactionFilter(() -> !received.complete(true) || released.join());
+            proxy.setTransactionFilter(() -> received.complete(true) ? released.join() : dropHandled.join());
             var write = new FutureTask<Boolean>(() -> {
                 proxied.setData(List.of(createUpdate("stored", 0)));
                 return true;
             });
             tasks.start("write", write);
             received.join();
-
             try {
-                KnownBug.expectFailure(
-                        "bug-silent-second-connection-delays-failover",
-                        () -> assertThat(write).succeedsWithin(Duration.ofSeconds(3)));
+                onDrop.run();
+                dropHandled.complete(true);
+                resultCheck.accept(write);
             } finally {
                 released.complete(false);
             }
@@ -274,6 +360,18 @@ class TransactionConnectionTest {
                 directory,
                 EmbeddedZooKeeper.Ensemble.STANDALONE,
                 Optional.empty());
+    }
+
+    private static final class NoPeers implements WitnessPeers {
+        @Override
+        public List<Peer> listPeers(int maxCount) {
+            return List.of();
+        }
+
+        @Override
+        public TakeoverHint getAssignedPosition(int containerId) {
+            return TakeoverHint.NONE;
+        }
     }
 
     private final class CountingScheduler implements Scheduler {
