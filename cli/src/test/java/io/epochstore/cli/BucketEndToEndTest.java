@@ -4,6 +4,8 @@ import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.GenerationRecords;
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
@@ -53,6 +55,11 @@ class BucketEndToEndTest {
             assertThat(output).hasContent("0123456789".repeat(2));
             assertThat(runCommand(0, "inspect", "buckets/V3", store)).contains("RETIRED");
             assertThat(runCommand(0, "inspect", "buckets/copy/V3", store)).contains("RETIRED");
+            GenerationRecords.listRecords(
+                            stores.getRetryingStore(),
+                            ClusterRecord.load(stores.getRetryingBuckets()).clusterId())
+                    .raiseGeneration(1000);
+            assertThat(runCommand(0, "inspect", "generation/V1000", store)).containsPattern("number\\W+1000");
             assertThat(runCommand(0, "bucket", "list", "--json", store)).contains("\"record\":3");
             runCommand(0, "fsck", store);
         }

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.MoreCollectors;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.RequestRefusedException;
@@ -22,6 +25,7 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -34,6 +38,7 @@ import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.identity.IdentityConflictException;
 import io.epochstore.server.identity.WrongStoreException;
@@ -44,6 +49,8 @@ import io.grpc.stub.MetadataUtils;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,6 +67,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -480,7 +488,7 @@ class StoreIdentityTest {
             cluster.startNode("other", snapshot, ensemble);
             assertThat(awaitAdmissionOrConflict("other")).isFalse();
 
-            callNode("other", client -> client.getAdmin().acceptRestore());
+            waitUntil("other confirms the acceptance", () -> tryAcceptRestore("other"));
 
             assertThat(cluster.getNode("other").awaitAdmission(TIMEOUT)).isTrue();
             cluster.getNode("other").close();
@@ -500,6 +508,82 @@ class StoreIdentityTest {
             assertThat(readText("other")).isEqualTo("AB");
             cluster.getNode("other").close();
         }
+    }
+
+    @Test
+    void snapshotWithEmptyZooKeeperIsRefusedAlthoughItsAddedBucketListsSlowly() throws IOException {
+        var added = new InMemoryObjectStore();
+        var listingDelay = new AtomicReference<>(Duration.ZERO);
+        restartWithChunkBucket(new ForwardingObjectStore(added) {
+            @Override
+            public ListPage list(String prefix, @Nullable String cursor) {
+                if (prefix.startsWith("generation")) {
+                    Uninterruptibles.sleepUninterruptibly(requireNonNull(listingDelay.get()));
+                }
+                return super.list(prefix, cursor);
+            }
+        });
+        ObjectStore snapshot = replicateBucket("");
+        waitUntil("the added bucket is ahead of the snapshot", () -> readGeneration(added) > readGeneration(snapshot));
+        cluster.getNode("node-0").close();
+        listingDelay.set(Duration.ofSeconds(6));
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", snapshot, ensemble);
+
+            assertThat(awaitAdmissionOrConflict("other")).isFalse();
+            awaitConflict("other", "is older than its added bucket 1");
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
+    void nodeReplacesASilentMemberWhileAnAddedBucketIsUnreachable() throws Exception {
+        var bucket = new RestorableBucket(new InMemoryObjectStore());
+        restartWithChunkBucket(bucket);
+        awaitServingContainers();
+        // The bucket of each epoch's journal is random.
+        for (int restartCount = 0; !bucket.hasJournal(); restartCount++) {
+            assertThat(restartCount).isLessThan(10);
+            cluster.getNode("node-0").drainAndClose();
+            cluster.startNode("node-0");
+            awaitServingContainers();
+        }
+        int peerPort = readPeerPortOfLiveMember();
+        cluster.getNode("node-0").close();
+        bucket.reachable = false;
+
+        // The socket accepts connections and answers nothing, like a paused process.
+        try (var _ = new ServerSocket(peerPort, 50, InetAddress.getLoopbackAddress())) {
+            cluster.startNode("node-1");
+
+            assertThat(cluster.getNode("node-1").awaitAdmission(TIMEOUT)).isTrue();
+        }
+    }
+
+    private void awaitServingContainers() {
+        waitUntil(
+                "every container serves",
+                () -> callNode("node-0", client -> client.getAdmin().getTopology()).getRoutesList().stream()
+                                .filter(Route::getServing)
+                                .count()
+                        == TestCluster.CONTAINER_COUNT);
+    }
+
+    private int readPeerPortOfLiveMember() throws Exception {
+        try (CuratorFramework curator = connectCurator(cluster.getZooKeeper())) {
+            byte[] data = curator.getData().decompressed().forPath("/epochstore/" + clusterId + "/assignment");
+            MemberEntry member = Assignment.parseFrom(data).getMembersList().stream()
+                    .filter(MemberEntry::getLive)
+                    .collect(MoreCollectors.onlyElement());
+            return HostAndPort.fromString(member.getMember().getPeerAddress()).getPort();
+        }
+    }
+
+    private void restartWithChunkBucket(ObjectStore bucket) {
+        cluster.getNode("node-0").drainAndClose();
+        cluster.addChunkBucket(bucket);
+        cluster.startNode("node-0");
+        appendText("node-0", "B");
     }
 
     private void restartWithLogBucket() {
@@ -630,7 +714,7 @@ class StoreIdentityTest {
     @ValueSource(booleans = {false, true})
     void acceptanceCoversOneRestoreOfAnUnreachableBucket(boolean returnsBeforeCrash) {
         RestorableBucket bucket = restartWithUnreachableRestoredBucket();
-        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        waitUntil("node-0 confirms the acceptance", () -> tryAcceptRestore("node-0"));
         if (returnsBeforeCrash) {
             bucket.reachable = true;
             waitUntil("the node uses the bucket", bucket::hasHealthProbe);
@@ -934,6 +1018,10 @@ class StoreIdentityTest {
         RestorableBucket(InMemoryObjectStore objects) {
             super(objects);
             this.objects = objects;
+        }
+
+        boolean hasJournal() {
+            return objects.getObjects().keySet().stream().anyMatch(key -> key.contains("/journal/"));
         }
 
         boolean hasHealthProbe() {

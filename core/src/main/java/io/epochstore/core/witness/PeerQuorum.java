@@ -3,11 +3,13 @@ package io.epochstore.core.witness;
 import io.epochstore.core.witness.WitnessPeers.Peer;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Sends records to peers, so that the peers which have accepted an owner's position include one that a contender has asked, or
@@ -32,14 +34,22 @@ record PeerQuorum(WitnessPeers peers) {
     CompletableFuture<Boolean> sendPositions(
             long restoreCount, Map<Integer, WitnessRecord> records, Consumer<Map<Integer, WitnessRecord>> onResponse) {
         List<Peer> group = peers.listPeers(GROUP_SIZE);
-        return sendRecords(group, Math.ceilDiv(group.size(), 2), restoreCount, records, onResponse);
+        return sendRecords(group, requireCount(Math.ceilDiv(group.size(), 2)), restoreCount, records, onResponse);
     }
 
-    /** Like {@link #sendPositions}, but the group consists of all peers. They know a takeover from their copies of the assignment. */
+    /** Like {@link #sendPositions}, but needs half of all peers, of which one must have received any earlier revocation. */
     CompletableFuture<Boolean> sendToMajority(
             long restoreCount, Map<Integer, WitnessRecord> records, Consumer<Map<Integer, WitnessRecord>> onResponse) {
         List<Peer> group = peers.listPeers(Integer.MAX_VALUE);
-        return sendRecords(group, Math.ceilDiv(group.size(), 2), restoreCount, records, onResponse);
+        Predicate<BitSet> isQuorum = requireCount(Math.ceilDiv(group.size(), 2))
+                .and(responders -> intersectsRevocations(responders, group.size()));
+        return sendRecords(group, isQuorum, restoreCount, records, onResponse);
+    }
+
+    /** Four peers, including the contender, have the revocation of a silent owner. Three of them are among the first four. */
+    private static boolean intersectsRevocations(BitSet responders, int peerCount) {
+        return responders.get(0, GROUP_SIZE + 1).cardinality() >= 2
+                || peerCount - responders.cardinality() <= GROUP_SIZE;
     }
 
     /** Whether {@link #sendToMajority} asks more peers than {@link #sendPositions}. */
@@ -53,12 +63,17 @@ record PeerQuorum(WitnessPeers peers) {
         List<Peer> group = peers.listPeers(GROUP_SIZE + 1);
         // Two members of a full group have each position.
         int requiredCount = group.size() >= GROUP_SIZE ? group.size() - 1 : group.size();
-        return sendRecords(group, requiredCount, restoreCount, records, onResponse);
+        return sendRecords(group, requireCount(requiredCount), restoreCount, records, onResponse);
     }
 
+    private static Predicate<BitSet> requireCount(int requiredCount) {
+        return responders -> responders.cardinality() >= requiredCount;
+    }
+
+    /** {@code isQuorum} gets the indexes in {@code group} of the peers that have responded. */
     private static CompletableFuture<Boolean> sendRecords(
             List<Peer> group,
-            int requiredCount,
+            Predicate<BitSet> isQuorum,
             long restoreCount,
             Map<Integer, WitnessRecord> records,
             Consumer<Map<Integer, WitnessRecord>> onResponse) {
@@ -66,21 +81,27 @@ record PeerQuorum(WitnessPeers peers) {
             return CompletableFuture.completedFuture(false);
         }
         var result = new CompletableFuture<Boolean>();
-        var responseCount = new AtomicInteger();
+        var responders = new BitSet();
         var pendingCount = new AtomicInteger(group.size());
         Runnable onCompletion = () -> {
             boolean isLast = pendingCount.decrementAndGet() == 0;
-            boolean hasQuorum = responseCount.get() >= requiredCount;
+            boolean hasQuorum;
+            synchronized (responders) {
+                hasQuorum = isQuorum.test(responders);
+            }
             if (hasQuorum || isLast) {
                 result.complete(hasQuorum);
             }
         };
-        for (Peer peer : group) {
+        for (int index = 0; index < group.size(); index++) {
+            int peerIndex = index;
             Futures.addCallback(
-                    peer.exchangeRecords(restoreCount, records),
+                    group.get(index).exchangeRecords(restoreCount, records),
                     response -> {
                         onResponse.accept(response);
-                        responseCount.incrementAndGet();
+                        synchronized (responders) {
+                            responders.set(peerIndex);
+                        }
                         onCompletion.run();
                     },
                     _ -> onCompletion.run());

@@ -310,6 +310,31 @@ class NodeWitnessTest {
         });
     }
 
+    /** The contender's first revocation times out without any response, and a peer later receives a position that the witness lacks. */
+    @Test
+    void contenderWaitsAgainForPeersThatWereSilentOver5SecondsAgo() {
+        runScenario(fixture -> {
+            var _ = fixture.registers.startNode(fixture.environment);
+            var _ = fixture.registers.startNode(fixture.environment);
+            NodeWitness contenderNode = fixture.registers.startNode(fixture.environment);
+            fixture.registers.setMemberCount(5);
+            fixture.registers.setPeerCondition(Condition.HANGING);
+            var _ = contenderNode.openContainer(CONTAINER_ID + 1).revokeEpoch(1, fixture.scheduler);
+            fixture.registers.setPeerCondition(Condition.AVAILABLE);
+            fixture.registers.setSilentMembers(List.of(0));
+            fixture.registers.setCondition(Condition.REFUSING);
+            fixture.recordPosition(fixture.owner, createPosition(1, 7));
+            fixture.ownerProcess.kill();
+            fixture.registers.setCondition(Condition.AVAILABLE);
+            fixture.registers.setPeerDelay(Duration.ofMillis(200));
+            fixture.sleepMillis(5000);
+
+            Revocation revocation = contenderNode.openContainer(CONTAINER_ID).revokeEpoch(1, fixture.scheduler);
+
+            assertThat(revocation.position()).isEqualTo(createPosition(1, 7));
+        });
+    }
+
     @Test
     void acceptedRestoreDiscardsThePositionAndRejectsItsOwner() {
         runScenario(fixture -> {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerQuorumTest {
     private final List<CompletableFuture<Map<Integer, WitnessRecord>>> responses = new ArrayList<>();
@@ -42,6 +43,19 @@ class PeerQuorumTest {
         assertThat(result).isNotDone();
 
         responses.get(5).complete(Map.of());
+
+        assertThat(result).isCompletedWithValue(true);
+    }
+
+    /** The last peer may be the contender, and only the first three may have its revocation. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9, 59})
+    void majorityWithoutFourPeersNeedsTwoOfTheFirstFour(int peerCount) {
+        CompletableFuture<Boolean> result = createQuorum(peerCount).sendToMajority(0, Map.of(), _ -> {});
+        responses.subList(3, peerCount - 1).forEach(response -> response.complete(Map.of()));
+        assertThat(result).isNotDone();
+
+        responses.get(2).complete(Map.of());
 
         assertThat(result).isCompletedWithValue(true);
     }

@@ -5,6 +5,7 @@ import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ public final class SimulatedWitness {
     private final Map<Integer, Register> registers = new HashMap<>();
     private final List<Runnable> resetListeners = new ArrayList<>();
     private final List<Member> members = new ArrayList<>();
+    private List<Member> silentMembers = List.of();
+    private Duration peerDelay = Duration.ZERO;
     private int memberCount;
     private Condition peerCondition = Condition.AVAILABLE;
     private Condition condition = Condition.AVAILABLE;
@@ -59,6 +62,16 @@ public final class SimulatedWitness {
     /** Sets what happens to each request to a peer. */
     public void setPeerCondition(Condition condition) {
         peerCondition = condition;
+    }
+
+    /** Makes the live members at {@code indexes} answer no peer, and all others answer. The node that has started last has index 0. */
+    public void setSilentMembers(Collection<Integer> indexes) {
+        silentMembers = indexes.stream().map(members::get).toList();
+    }
+
+    /** Sets the time that each request to a peer takes in addition. */
+    public void setPeerDelay(Duration delay) {
+        peerDelay = delay;
     }
 
     public void setCondition(Condition condition) {
@@ -168,9 +181,9 @@ public final class SimulatedWitness {
         private CompletableFuture<Map<Integer, WitnessRecord>> callPeer(
                 Member peer, long count, Map<Integer, WitnessRecord> records) {
             var response = new CompletableFuture<Map<Integer, WitnessRecord>>();
-            if (peerCondition == Condition.AVAILABLE) {
+            if (peerCondition == Condition.AVAILABLE && !silentMembers.contains(peer)) {
                 peer.connection().environment.scheduler().start("peer-request", () -> {
-                    peer.connection().sleepForLatency();
+                    peer.connection().sleepForLatency(peerDelay);
                     peer.witness().exchangeRecords(count, records).ifPresent(response::complete);
                 });
             }
@@ -184,13 +197,13 @@ public final class SimulatedWitness {
         }
 
         private <T> T executeRequest(Supplier<T> request) {
-            sleepForLatency();
+            sleepForLatency(Duration.ZERO);
             while (condition == Condition.HANGING) {
                 environment.scheduler().sleep(HANG_POLL_INTERVAL);
             }
             throwIfInCondition(Condition.REFUSING);
             T result = request.get();
-            sleepForLatency();
+            sleepForLatency(Duration.ZERO);
             throwIfInCondition(Condition.LOSING_RESPONSES);
             return result;
         }
@@ -201,8 +214,10 @@ public final class SimulatedWitness {
             }
         }
 
-        private void sleepForLatency() {
-            environment.scheduler().sleep(Duration.ofNanos(environment.random().nextLong(100_000, 3_000_000)));
+        private void sleepForLatency(Duration extraDelay) {
+            environment
+                    .scheduler()
+                    .sleep(extraDelay.plusNanos(environment.random().nextLong(100_000, 3_000_000)));
         }
     }
 }

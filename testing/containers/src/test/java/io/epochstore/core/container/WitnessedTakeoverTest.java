@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -326,6 +327,79 @@ class WitnessedTakeoverTest {
             cluster.sleepMillis(2000);
 
             assertThat(append).isCompleted();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 2", "7, 3", "9, 2", "20, 3"})
+    void ownerThatPausesDuringAnOutageOfTheWitnessAndOfItsGroupServes(int memberCount, int silentCount) {
+        runScenario(cluster -> assertThat(appendAfterAPauseWithoutTheWitness(cluster, memberCount, silentCount))
+                .isCompleted());
+    }
+
+    @Test
+    void ownerThatPausesDuringAnOutageOfTheWitnessAndOfAllPeersServes() {
+        runScenario(cluster -> {
+            CompletableFuture<Long> append = appendAfterAPauseWithoutTheWitness(cluster, 3, 2);
+
+            KnownBug.expectFailure(
+                    "bug-paused-node-waits-for-peers", () -> assertThat(append).isCompleted());
+        });
+    }
+
+    /** Returns the result of an append after 20 s, in which the owner's first {@code silentCount} peers do not answer. */
+    private static CompletableFuture<Long> appendAfterAPauseWithoutTheWitness(
+            TestCluster cluster, int memberCount, int silentCount) {
+        SimulatedWitness witness = cluster.useWitness();
+        SimulatedProcess node = cluster.simulation.startProcess("owner");
+        Container owner = cluster.openContainer(node);
+        Writer writer = cluster.createSegment(owner, "a");
+        startPeers(cluster, memberCount - 1);
+        witness.setMemberCount(memberCount);
+        witness.setSilentMembers(IntStream.range(0, silentCount).boxed().toList());
+        witness.setCondition(Condition.REFUSING);
+        node.pause();
+        cluster.sleepMillis(1300);
+        node.resume();
+
+        CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(1, "x"));
+        cluster.sleepMillis(20_000);
+        return append;
+    }
+
+    private static void startPeers(TestCluster cluster, int peerCount) {
+        for (int index = 0; index < peerCount; index++) {
+            var _ = cluster.createContainer("peer-" + index, CONTAINER_ID);
+        }
+    }
+
+    /** Only the first five members, which are the contender and the peers that it asks, know of the takeover. They are silent. */
+    @ParameterizedTest
+    @ValueSource(ints = {11, 20})
+    void halfOfThePeersDoesNotConfirmAPausedOwnerUnlessOneHasTheRevocation(int memberCount) {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            SimulatedProcess node = cluster.simulation.startProcess("zombie");
+            Container zombie = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.await(zombie.collectNow());
+            startPeers(cluster, memberCount - 2);
+            witness.setMemberCount(memberCount);
+            cluster.sleepMillis(2000);
+            node.pause();
+            cluster.sleepMillis(2000);
+            takeOverAndLoseObjects(cluster, "");
+            witness.setCondition(Condition.REFUSING);
+            witness.setSilentMembers(List.of(0, 1, 2, 3, 4));
+            node.resume();
+
+            CompletableFuture<Long> append = cluster.startAppend(zombie, writer.newAppend(1, "x"));
+            cluster.sleepMillis(20_000);
+
+            assertThat(append).isNotDone();
+            witness.setSilentMembers(List.of());
+            cluster.sleepMillis(5000);
+            assertThat(append.state()).isEqualTo(Future.State.FAILED);
         });
     }
 
