@@ -76,14 +76,14 @@ final class WriterDrafts {
     }
 
     /**
-     * Writes the rows of the live {@code segments}.
+     * Writes the rows of the live and the recoverable {@code segments}.
      *
      * @param fencingGeneration an unused generation, for each writer that a lost operation may have fenced
      */
     void writeRows(MetadataBatch output, SegmentDrafts segments, long fencingGeneration) {
         writers.forEach((key, writer) -> {
             Optional<SegmentDraft> segment =
-                    segments.findSegment(key.segmentId()).filter(SegmentDraft::isLive);
+                    segments.findSegment(key.segmentId()).filter(SegmentDraft::keepsBytes);
             if (segment.isPresent()) {
                 WriterRow row = writer.builder == null
                         ? writer.storedRow.orElseThrow()

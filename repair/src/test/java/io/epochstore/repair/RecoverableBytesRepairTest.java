@@ -17,6 +17,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletes each object of a history whose removals are all in their grace period. A repair must keep or report every removed byte. */
 class RecoverableBytesRepairTest {
@@ -65,6 +67,30 @@ class RecoverableBytesRepairTest {
 
             assertThat(cluster.recoverVersion().liveLog()).isNotEmpty();
             assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedSegmentKeepsItsWriters(boolean isCheckpointed) {
+        RepairCluster.runScenario(1, cluster -> {
+            cluster.setGracePeriod(Duration.ofMinutes(10));
+            var fixture = new RepairTest.Fixture(cluster);
+            fixture.appendText("aaa");
+            cluster.await(fixture.owner.container().deleteSegment(fixture.segmentId));
+            if (isCheckpointed) {
+                fixture.collectGarbage();
+            }
+            fixture.owner.process().kill();
+            fixture.damageObject("c3/epoch/E1", InjectedDamage.Kind.DELETE);
+
+            fixture.repairOnce();
+
+            RemovalStore removals = fixture.owner.container().getRemovals();
+            cluster.await(removals.exportAttributes(fixture.segmentId, 3, Optional.empty()));
+            assertThat(cluster.await(removals.exportWriters(fixture.segmentId, 3, Optional.empty())))
+                    .singleElement()
+                    .returns(1L, WriterProgress::lastSequence);
         });
     }
 
