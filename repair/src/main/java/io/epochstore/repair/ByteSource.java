@@ -2,7 +2,9 @@ package io.epochstore.repair;
 
 import com.google.common.collect.Range;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.TimeIndex;
+import io.epochstore.core.maintenance.compaction.CompactionSettings;
 import io.epochstore.core.tools.inspect.StoredRange;
 import java.util.Optional;
 
@@ -19,7 +21,7 @@ record ByteSource(StoredRange range, long startOffset, long endOffset, Role role
         REFERENCED,
         /** Its row may be lost. It may be referenced unless it has a duplicate, for which it may have been marked. */
         UNMARKED,
-        /** It is live but must be copied, since it is in the log or in a damaged chunk. */
+        /** It is live but must be copied, since it is in the log, in a damaged chunk, or in one that may have a lost mark. */
         RELOCATED,
         /** It is marked, or exact rows do not reference it. It is copied where no other source remains. */
         SPARE,
@@ -50,6 +52,12 @@ record ByteSource(StoredRange range, long startOffset, long endOffset, Role role
     /** Returns whether the segment needs these bytes, as opposed to using them only in place of others. */
     boolean isLive() {
         return role != Role.SPARE && role != Role.UNPROVED;
+    }
+
+    /** Returns whether a checkpoint or a compaction may replace its chunk, and mark it while the segment has its bytes. */
+    boolean isRewritable() {
+        return !(getKey() instanceof SegmentChunkKey)
+                || range.getEndOffset() - range.getStartOffset() < CompactionSettings.DEFAULT.smallChunkBytes();
     }
 
     ByteSource withRole(Role newRole) {

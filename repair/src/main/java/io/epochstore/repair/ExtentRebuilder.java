@@ -2,6 +2,7 @@ package io.epochstore.repair;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.format.chunk.ChunkExtent;
@@ -16,6 +17,7 @@ import io.epochstore.core.tools.inspect.StoredRange;
 import io.epochstore.repair.fsck.LostRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -164,20 +166,49 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         } else if (!proved.isEmpty() && rows.isUnallocated(segmentId)) {
             throw new LostTailException();
         } else {
-            proved.stream()
-                    .filter(ByteSource::isReadable)
-                    .map(source -> context.isRetired(source.getKey()) ? copySource(segmentId, source) : source)
+            copyDeletableSources(
+                            segmentId,
+                            proved.stream().filter(ByteSource::isReadable).toList())
                     .forEach(source -> lostAndFound.addSource(
                             segmentId, name, startOffset, source, LostAndFoundRow.Reason.NO_SEGMENT));
         }
     }
 
-    /** The operator may empty a retired bucket after the repair. */
-    private ByteSource copySource(long segmentId, ByteSource source) {
+    /** Returns {@code sources}, with a copy in place of each run of those that the repair's pin does not protect. */
+    private List<ByteSource> copyDeletableSources(long segmentId, List<ByteSource> sources) {
+        List<ByteSource> kept = new ArrayList<>();
+        List<List<ByteSource>> runs = new ArrayList<>();
+        for (ByteSource source : sources.stream()
+                .sorted(Comparator.comparingLong(ByteSource::startOffset))
+                .toList()) {
+            if (!isDeletable(segmentId, source)) {
+                kept.add(source);
+            } else if (!runs.isEmpty() && canExtendRun(runs.getLast(), source)) {
+                runs.getLast().add(source);
+            } else {
+                runs.add(Lists.newArrayList(source));
+            }
+        }
+        runs.forEach(run -> kept.add(copyRun(segmentId, run)));
+        return kept;
+    }
+
+    /** The operator may empty a retired bucket after the repair. The repair that first lists a segment copies its other chunks. */
+    private boolean isDeletable(long segmentId, ByteSource source) {
+        return context.isRetired(source.getKey())
+                || (context.mayHaveLostMark(source) && !lostAndFound.hasStoredRow(segmentId));
+    }
+
+    private static boolean canExtendRun(List<ByteSource> run, ByteSource source) {
+        return run.getLast().endOffset() == source.startOffset()
+                && source.endOffset() - run.getFirst().startOffset() <= SegmentCover.TARGET_COPY_BYTES;
+    }
+
+    private ByteSource copyRun(long segmentId, List<ByteSource> run) {
         ChunkExtent copy = ChunkExtent.ofSegmentChunk(
-                writer.scheduleCopy(segmentId, List.of(source)),
-                Math.toIntExact(source.endOffset() - source.startOffset()));
-        return ByteSource.of(new StoredRange.Checkpointed(copy), source.role(), Optional.empty());
+                writer.scheduleCopy(segmentId, run),
+                Math.toIntExact(run.getLast().endOffset() - run.getFirst().startOffset()));
+        return ByteSource.of(new StoredRange.Checkpointed(copy), ByteSource.Role.UNMARKED, Optional.empty());
     }
 
     private void coverPage(SegmentDraft segment, SourcePages.Page page, List<ByteSource> sources) {

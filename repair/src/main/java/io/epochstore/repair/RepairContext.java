@@ -220,9 +220,22 @@ final class RepairContext {
         retiredChunks.includeChunks(latestEpoch, damage.keySet(), latestRecord);
     }
 
+    /** See {@link RetiredChunks#includeReferencedChunk}. */
+    void includeReferencedChunk(ChunkKey key) {
+        retiredChunks.includeReferencedChunk(key);
+    }
+
     /** Returns whether {@code key} is in a retired chunk bucket, where no node reads it. */
     boolean isRetired(ChunkKey key) {
         return retiredChunks.isRetired(key.bucket());
+    }
+
+    /**
+     * Returns whether a paused owner may delete {@code source}, which no exact row references, although no mark and no duplicate
+     * survives. A lost chunk bucket can have held both.
+     */
+    boolean mayHaveLostMark(ByteSource source) {
+        return source.isRewritable() && !retiredChunks.listRetiredBuckets().isEmpty();
     }
 
     /** Lists the keys that differ from {@code key} only in their last component. */

@@ -21,6 +21,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class RetiredChunks extends ForwardingObjectStore {
     private final ContainerStore store;
     private final IntFunction<Optional<ObjectStore>> retiredBuckets;
+    private final Set<ChunkKey> referencedKeys = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Scope scope;
 
     private record Scope(long latestEpoch, List<LogRange> inheritedLog, List<Integer> listedBuckets) {}
@@ -51,10 +53,7 @@ final class RetiredChunks extends ForwardingObjectStore {
      * while it is referenced, or if a damaged table chunk may hide a reference.
      */
     void includeChunks(long latestEpoch, Set<ChunkKey> damagedKeys, Optional<EpochRecord> latestRecord) {
-        List<Integer> retired = IntStream.range(0, store.buckets().getRecord().getBucketCount())
-                .filter(this::isRetired)
-                .boxed()
-                .toList();
+        List<Integer> retired = listRetiredBuckets();
         if (retired.isEmpty()) {
             return;
         }
@@ -67,6 +66,19 @@ final class RetiredChunks extends ForwardingObjectStore {
                 latestEpoch,
                 firstVersion.map(JournalState::inheritedLog).orElse(List.of()),
                 isReferenced ? retired : List.of());
+    }
+
+    /** Makes {@code key} readable too. An extent row references it, which proves the commit of a log chunk of any epoch. */
+    void includeReferencedChunk(ChunkKey key) {
+        referencedKeys.add(key);
+    }
+
+    /** Returns the indexes of the retired chunk buckets. */
+    List<Integer> listRetiredBuckets() {
+        return IntStream.range(0, store.buckets().getRecord().getBucketCount())
+                .filter(this::isRetired)
+                .boxed()
+                .toList();
     }
 
     /** Returns whether {@code bucket} is a retired chunk bucket. */
@@ -82,7 +94,8 @@ final class RetiredChunks extends ForwardingObjectStore {
         if (current == null || !isRetired(index)) {
             return delegate.read(key, range);
         }
-        Optional<ChunkKey> chunk = ChunkKey.parse(key).filter(parsed -> isIncluded(current, parsed));
+        Optional<ChunkKey> chunk =
+                ChunkKey.parse(key).filter(parsed -> isIncluded(current, parsed) || referencedKeys.contains(parsed));
         Optional<ObjectContent> content =
                 chunk.flatMap(_ -> sendRequest(index, key, bucket -> bucket.read(key, range)));
         if (content.isPresent() && isSeal(chunk.orElseThrow(), content.get().objectSize())) {

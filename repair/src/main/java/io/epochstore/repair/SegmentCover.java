@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * references a copy, or records a loss. Makes no request; not thread-safe.
  */
 final class SegmentCover {
-    private static final int TARGET_COPY_BYTES = 8 << 20;
+    static final int TARGET_COPY_BYTES = 8 << 20;
 
     /** Receives the decisions. */
     interface Output {

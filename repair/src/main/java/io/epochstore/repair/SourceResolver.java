@@ -117,6 +117,9 @@ final class SourceResolver {
                 verified,
                 source ->
                         source.role() == Role.SPARE && gaps.intersects(source.getOffsets()) && !isSuspect.test(source));
+        verified.replaceAll(source -> source.role() == Role.UNMARKED && context.mayHaveLostMark(source)
+                ? source.withRole(Role.RELOCATED)
+                : source);
         return assumesOneHistory ? rejectContradictions(verified, rowExtents) : verified;
     }
 
@@ -163,6 +166,7 @@ final class SourceResolver {
             return List.of();
         }
         if (row.isInLog()) {
+            context.includeReferencedChunk(row.chunk());
             return List.of(context.tryRead(() -> reader.readSection(row))
                     .map(section ->
                             ByteSource.of(section, Role.RELOCATED, times).slice(row.startOffset(), row.getEndOffset()))

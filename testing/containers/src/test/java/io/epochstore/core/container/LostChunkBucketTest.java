@@ -4,6 +4,8 @@ import static io.epochstore.core.container.TestCluster.CLUSTER;
 import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
 import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +17,9 @@ import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.maintenance.compaction.CompactionSettings;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.repair.fsck.Fsck;
@@ -172,31 +176,37 @@ class LostChunkBucketTest {
         });
     }
 
-    /** The marks of the compacted packs are lost with the journal, and their DELETE is already on its way. */
-    @Test
-    void delayedDeletionRemovesNoChunkThatTheRepairUses() {
+    /** The marks of the compaction's inputs are lost with the journal, and their DELETE is already on its way. */
+    @ParameterizedTest
+    @CsvSource({"/pack/, false", "/pack/, true", "/segment/, false", "/segment/, true"})
+    void delayedDeletionRemovesNoChunkThatTheRepairUses(String inputKind, boolean losesRows) {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 0);
             Container first = cluster.openContainer("first");
             Writer writer = cluster.createSegment(first, "a");
-            cluster.append(first, writer.newAppend(1, "one"));
-            cluster.await(first.collectNow());
+            for (int sequence = 1; sequence <= 4; sequence++) {
+                cluster.append(first, writer.newAppend(sequence, "x"));
+                cluster.await(first.collectNow());
+                if (inputKind.equals("/segment/")) {
+                    cluster.await(first.compactNow());
+                    cluster.await(first.collectNow());
+                }
+            }
             first.close();
             buckets.addChunkBucket();
             Container owner = openWithJournalIn(cluster, bucket -> bucket == 1);
-            var release = new CompletableFuture<Void>();
-            cluster.injectFault(
-                    request -> request.operation() == StoreRequest.Operation.DELETE
-                            && request.clientName().startsWith("owner")
-                            && request.keys().contains("c3/E1/pack/O0"),
-                    new StoreFault.Hold(release));
+            List<String> inputKeys = cluster.findKeys("c3/E1" + inputKind);
+            cluster.append(owner, writer.newAppend(5, "y"));
+            CompletableFuture<Void> release = holdDeletions(cluster);
             var _ = owner.compactNow().thenCompose(_ -> owner.collectNow());
-            cluster.sleepMillis(1000);
+            cluster.sleepMillis(5000);
             owner.close();
             // The compaction's chunks may all be in the lost bucket.
             cluster.getObjects()
                     .keySet()
-                    .removeIf(key -> key.endsWith(".b1") || key.matches("c3/E(?!1/).*/(table|segment)/.*"));
+                    .removeIf(key -> key.endsWith(".b1")
+                            || key.matches("c3/E(?!1/).*/(table|segment|pack)/.*")
+                            || (losesRows && key.contains("/table/")));
             buckets.retireLostChunkBucket(1);
             cluster.repairContainer(buckets);
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
@@ -204,10 +214,54 @@ class LostChunkBucketTest {
             release.complete(null);
             cluster.sleepMillis(1000);
 
-            KnownBug.expectFailure(
-                    "bug-delayed-deletion-after-repair",
-                    () -> assertThat(runFsck(cluster, buckets).problems()).isEmpty());
+            assertThat(inputKeys).isNotEmpty().noneMatch(cluster.getObjects()::containsKey);
+            cluster.adoptLostAndFound(buckets);
+            assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+            assertThat(cluster.readText(cluster.openContainer("next"), writer.segmentId(), 0, 4))
+                    .isEqualTo("xxxx");
         });
+    }
+
+    /** The truncation is lost with the journal, so the repair revives the bytes of a chunk that it does not copy. */
+    @Test
+    void delayedDeletionOfALargeTruncatedChunkDamagesNoRepairedSegment() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+                    Container first = cluster.openContainer("first");
+                    Writer writer = cluster.createSegment(first, "a");
+                    int length = CompactionSettings.DEFAULT.smallChunkBytes();
+                    cluster.append(first, writer.newAppend(1, "x".repeat(length)));
+                    cluster.await(first.checkpointNow());
+                    cluster.await(first.compactNow());
+                    cluster.await(first.collectNow());
+                    first.close();
+                    buckets.addChunkBucket();
+                    Container owner = openWithJournalIn(cluster, bucket -> bucket == 1);
+                    CompletableFuture<Void> release = holdDeletions(cluster);
+                    var _ = owner.truncateSegment(writer.segmentId(), length).thenCompose(_ -> owner.collectNow());
+                    cluster.sleepMillis(5000);
+                    owner.close();
+                    cluster.getObjects()
+                            .keySet()
+                            .removeIf(key -> key.endsWith(".b1") || key.matches("c3/E(?!1/).*/(table|log)/.*"));
+                    buckets.retireLostChunkBucket(1);
+                    cluster.repairContainer(buckets);
+                    cluster.adoptLostAndFound(buckets);
+                    assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+                    assertThat(cluster.findKeys("c3/E1/segment/")).hasSize(1);
+
+                    release.complete(null);
+                    cluster.sleepMillis(1000);
+
+                    assertThat(cluster.findKeys("c3/E1/segment/")).isEmpty();
+                    FsckReport report = runFsck(cluster, buckets);
+                    KnownBug.expectFailure(
+                            "bug-delayed-deletion-after-repair",
+                            () -> assertThat(report.problems()).isEmpty());
+                });
     }
 
     /** The terminal record hides the lost journal from the check of the second attempt. */
@@ -316,6 +370,49 @@ class LostChunkBucketTest {
             assertThat(cluster.await(next.getSegmentInfo(writer.segmentId())).suspended())
                     .isEqualTo(losesJournal);
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+        });
+    }
+
+    /** An owner has recorded the append as a damaged extent, because it could not read the log chunk. */
+    @Test
+    void repairCopiesTheLogChunkOfADamagedExtentOutOfARetiredBucket() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            buckets.addChunkBucket();
+            Container first = openWithJournalIn(cluster, bucket -> bucket == 1);
+            Writer writer = cluster.createSegment(first, "a");
+            cluster.append(first, writer.newAppend(1, "one"));
+            first.close();
+            String logKey = cluster.findKeys("/log/").stream()
+                    .filter(key ->
+                            new String(requireNonNull(cluster.getObjects().get(key)), ISO_8859_1).contains("one"))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(logKey).endsWith(".b1");
+            byte[] logChunk = requireNonNull(cluster.getObjects().get(logKey));
+            cluster.getObjects()
+                    .put(
+                            logKey,
+                            new String(logChunk, ISO_8859_1)
+                                    .replace("one", "###")
+                                    .getBytes(ISO_8859_1));
+            Container owner = openWithJournalIn(cluster, bucket -> bucket != 1);
+            cluster.await(owner.checkpointNow());
+            owner.close();
+            openWithJournalIn(cluster, bucket -> bucket != 1).close();
+            cluster.getObjects().put(logKey, logChunk);
+            List<ExtentRow> extents = cluster.createInspector()
+                    .runQuery(version -> version.metadata().scanAllExtents().toList());
+            assertThat(extents).singleElement().matches(ExtentRow::isInLog);
+            buckets.retireLostChunkBucket(1);
+
+            cluster.repairContainer(buckets);
+
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            FsckReport report = runFsck(cluster, buckets);
+            assertThat(report.lostRanges()).isEmpty();
+            assertThat(report.problems()).isEmpty();
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
         });
     }
 
@@ -451,6 +548,16 @@ class LostChunkBucketTest {
             }
             owner.close();
         }
+    }
+
+    /** Delays each DELETE of a pack or segment chunk of the first epoch until the result is completed. */
+    private static CompletableFuture<Void> holdDeletions(TestCluster cluster) {
+        var release = new CompletableFuture<Void>();
+        cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.DELETE
+                        && request.keys().stream().anyMatch(key -> key.matches("c3/E1/(pack|segment)/.*"))
+                ? new StoreFault.Hold(release)
+                : new StoreFault.None());
+        return release;
     }
 
     private static CompletableFuture<Void> denyBucketAndHoldCreates(TestCluster cluster, String suffix, String nodeId) {
