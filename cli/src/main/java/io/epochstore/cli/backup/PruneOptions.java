@@ -25,7 +25,7 @@ final class PruneOptions {
             paramLabel = "DURATION",
             converter = Quantities.DurationConverter.class,
             description =
-                    "Keep the backups that started at most this long before the latest one, or before now if that is earlier.")
+                    "Keep the backups that ended at most this long before the start of the latest one, or before now if that is earlier.")
     private @Nullable Duration keptAge;
 
     @Option(
@@ -58,17 +58,20 @@ final class PruneOptions {
         return dryRun;
     }
 
-    /** Ages count from the latest backup, so that a period of failed backups, or one wrong clock, drops nothing early. */
+    /**
+     * Ages count from the latest backup, so that a period of failed backups, or one wrong clock, drops nothing early. A backup ages from
+     * its end, since one that repeats a container has the start time of its predecessor.
+     */
     List<Backup> selectObsolete(List<Backup> backups, long nowMillis) {
         if (backups.isEmpty() || (keptCount == null && keptAge == null)) {
             return List.of();
         }
-        long minStartMillis = keptAge == null
+        long minEndMillis = keptAge == null
                 ? Long.MAX_VALUE
                 : Math.min(nowMillis, backups.getLast().startTimeMillis()) - keptAge.toMillis();
         return backups.stream()
                 .limit(Math.max(0, backups.size() - Objects.requireNonNullElse(keptCount, 1)))
-                .filter(backup -> backup.startTimeMillis() < minStartMillis)
+                .filter(backup -> backup.endTimeMillis() < minEndMillis)
                 .toList();
     }
 }
