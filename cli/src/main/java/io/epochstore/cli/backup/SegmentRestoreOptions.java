@@ -21,12 +21,15 @@ import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.kafka.topic.OutdatedCatalog;
 import io.epochstore.protocol.Routing;
 import io.epochstore.runtime.Clock;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -130,10 +133,25 @@ final class SegmentRestoreOptions {
                     restores.keySet(),
                     keepAll,
                     (name, policy) -> Objects.requireNonNull(restores.get(name)).wouldRemoveBytes(policy),
-                    name -> findSegment(readVersion(repository, backup, name), name)
-                            .isEmpty(),
+                    createAbsenceCheck(repository, backup),
                     printer);
         }
+    }
+
+    /** Returns whether {@code backup} lacks a partition, even as a recoverable one. It scans each container at most once. */
+    private static Predicate<String> createAbsenceCheck(Repository repository, Backup backup) {
+        Map<Integer, Set<String>> recoverableNamesByContainerId = new HashMap<>();
+        return name -> {
+            StoredVersion version = readVersion(repository, backup, name);
+            return findSegment(version, name).isEmpty()
+                    && !recoverableNamesByContainerId
+                            .computeIfAbsent(
+                                    version.getManifest().containerId(),
+                                    _ -> version.scanRecoverable(KafkaSegments.PARTITION_PREFIX)
+                                            .map(SegmentRow::name)
+                                            .collect(Collectors.toSet()))
+                            .contains(name);
+        };
     }
 
     private SegmentRestore.Result restoreCatalog(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.cli.Main;
 import io.epochstore.cli.RunningCluster;
 import io.epochstore.client.EpochstoreClient;
@@ -16,6 +17,8 @@ import io.epochstore.knownbug.KnownBug;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Path;
@@ -322,6 +325,41 @@ class KafkaRestoreTest {
         }
     }
 
+    @Test
+    void topicThatWasDeletedBeforeTheBackupReturnsWithItsLastPartition(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            String address = cluster.processes().getNodeAddresses().getFirst();
+            String server = "--server=" + address;
+            var clients = new KafkaClients(address);
+            List<TopicPartition> partitions = clients.createTopic("deleted", 2, Map.of());
+            String topic = partitions.getFirst().topic();
+            clients.produceRecords(partitions, 3);
+            var segments = cluster.client().listSegments("kafka/").toList();
+            StoreUri store = StoreUri.parse(cluster.processes().getStoreUri());
+            String repository = "--repository=" + store.appendPrefix("backups/");
+            try (Admin admin = clients.createAdmin()) {
+                admin.deleteTopics(List.of(topic)).all().get();
+                runCommand("backup", "create", repository, "--store=" + store, server);
+                runCommand("segment", "erase", "--prefix=kafka/" + topic + "/", "--yes", server);
+
+                for (var segment : segments) {
+                    String output = runCommand(
+                            "restore",
+                            repository,
+                            server,
+                            "--segment=" + segment.name(),
+                            "--recoverable=" + segment.segmentId());
+                    assertThat(output)
+                            .contains(segment.equals(segments.getLast()) ? "exists again" : "1 more of its partitions");
+                }
+            }
+
+            try (var consumer = clients.createConsumer(partitions, Map.of())) {
+                assertThat(pollRecords(consumer, 6)).hasSize(6);
+            }
+        }
+    }
+
     /** The restored records precede the commit, so no comparison of times reveals that the group has not read them. */
     @Test
     void groupResumesWhereItsRecordsDivergeFromTheRestoredOnes(@TempDir Path directory) throws Exception {
@@ -386,7 +424,14 @@ class KafkaRestoreTest {
         return answer.partitions().getFirst().leaderEpoch();
     }
 
-    private static void runCommand(String... arguments) {
-        assertThat(Main.createCommandLine().execute(arguments)).isZero();
+    /** Returns the standard output. */
+    @CanIgnoreReturnValue
+    private static String runCommand(String... arguments) {
+        var output = new StringWriter();
+        assertThat(Main.createCommandLine()
+                        .setOut(new PrintWriter(output, true))
+                        .execute(arguments))
+                .isZero();
+        return output.toString();
     }
 }
