@@ -14,7 +14,6 @@ import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
-import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.PinnedVersion;
@@ -202,6 +201,7 @@ public final class BackupCreator {
         int sourceNumber;
         try {
             List<ContainerBackup> containers = prepareContainers(lease, versions, work);
+            verifyRepeatedCatalog(lease, containers);
             if (sharesLatest
                     && !mapContainers(containers, ContainerBackup::isLatestBackupForeign)
                             .contains(true)) {
@@ -265,18 +265,28 @@ public final class BackupCreator {
         return Optional.of(backup);
     }
 
-    /** Returns the manifest that can stand for a container without a pin. Kafka's catalog must not precede its partitions, nor one store's containers be mixed with another's. */
+    /** Returns the manifest that can stand for a container without a pin. One store's containers must not be mixed with another's. */
     private Optional<Manifest> findRepeatableManifest(Backup latest, int containerId) {
         try {
-            return Optional.of(StoredVersion.read(repository, latest, containerId))
-                    .filter(version -> !isTakeoverAllowed
-                            && version.getRows()
-                                    .getSegmentId(KafkaSegments.CATALOG_NAME)
-                                    .isEmpty())
-                    .map(StoredVersion::getManifest);
+            return isTakeoverAllowed ? Optional.empty() : Optional.of(repository.readManifest(latest, containerId));
         } catch (CorruptObjectException _) {
             return Optional.empty();
         }
+    }
+
+    /** Throws why the container of Kafka's catalog has no pin, unless its version in the latest backup still describes the partitions. */
+    private void verifyRepeatedCatalog(PinLease lease, List<ContainerBackup> containers) {
+        lease.getFailures().forEach((containerId, failure) -> {
+            if (source.isPinnedLast(containerId)
+                    && mapContainers(containers, ContainerBackup::hasUnchangedPartitions)
+                            .contains(false)) {
+                LoggerFactory.getLogger(BackupCreator.class)
+                        .warn(
+                                "A backup needs container {}, because its catalog of Kafka topics has changed since the previous one",
+                                containerId);
+                throw failure;
+            }
+        });
     }
 
     private List<ContainerBackup> prepareContainers(PinLease lease, Map<Integer, PinnedVersion> versions, Work work) {

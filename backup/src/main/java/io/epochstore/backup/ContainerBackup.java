@@ -8,6 +8,7 @@ import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -133,6 +134,24 @@ final class ContainerBackup {
                 != latestManifest.map(Manifest::historyEpoch).orElse(Format.FIRST_EPOCH)) {
             repository.createHistoryMarker(manifest.containerId(), manifest.historyEpoch());
         }
+    }
+
+    /** Returns whether the pinned version has the Kafka partitions of the latest backup and no others, with the same settings. */
+    boolean hasUnchangedPartitions() {
+        List<?> partitions =
+                readSourceRows(sourceStore, version.getManifest().version(), ContainerBackup::listPartitionVersions);
+        return latestManifest
+                .map(manifest -> listPartitionVersions(new StoredVersion(repository, manifest).getRows()))
+                .filter(partitions::equals)
+                .isPresent();
+    }
+
+    /** Each creation, growth, deletion, recovery or change of retention of a topic changes this list in some container. */
+    private static List<List<Long>> listPartitionVersions(MetadataView rows) {
+        return StoredVersion.scanSegments(rows, KafkaSegments.PARTITION_PREFIX)
+                .filter(segment -> KafkaSegments.isPartition(segment.name()))
+                .map(segment -> List.of(segment.segmentId(), segment.retentionVersion()))
+                .toList();
     }
 
     int getGeneration() {

@@ -15,7 +15,7 @@ public interface SourceCluster {
     void releasePin(int containerId, long pinId);
 
     /**
-     * Returns whether the container must be pinned after all others. Kafka's catalog must: a topic that it lists then has lost no partition
+     * Returns whether the container has Kafka's catalog, and must therefore be pinned after all others: a topic that it lists then has lost no partition
      * to a deletion that began during the backup.
      */
     default boolean isPinnedLast(int containerId) {

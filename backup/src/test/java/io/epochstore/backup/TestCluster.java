@@ -53,6 +53,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -75,6 +76,7 @@ final class TestCluster {
     private final Map<Integer, List<Owner>> ownersByContainer = new TreeMap<>();
     private boolean isTakeoverAllowed;
     private IntPredicate isPinRefused = _ -> false;
+    private OptionalInt catalogContainerId = OptionalInt.empty();
     private OptionalLong recheckBytes = OptionalLong.empty();
 
     private record Owner(Host host, Container container) {
@@ -268,6 +270,11 @@ final class TestCluster {
         isPinRefused = isRefused;
     }
 
+    /** States which container has Kafka's catalog of topics. By default, none has. */
+    void setCatalogContainer(int containerId) {
+        catalogContainerId = OptionalInt.of(containerId);
+    }
+
     void setRecheckBytes(long byteCount) {
         recheckBytes = OptionalLong.of(byteCount);
     }
@@ -300,6 +307,11 @@ final class TestCluster {
         buckets.loadRecord();
         ObjectStore objects = buckets.openRetryingStore();
         return new SourceCluster() {
+            @Override
+            public boolean isPinnedLast(int containerId) {
+                return catalogContainerId.equals(OptionalInt.of(containerId));
+            }
+
             @Override
             public byte[] createPin(int containerId, long pinId, Duration timeout, String reason) {
                 if (isPinRefused.test(containerId)) {

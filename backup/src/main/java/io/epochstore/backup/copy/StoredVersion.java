@@ -81,6 +81,11 @@ public final class StoredVersion {
 
     /** Scans the segments whose names start with {@code namePrefix}, in the order of their names. */
     public Stream<SegmentRow> scanSegments(String namePrefix) {
+        return scanSegments(rows, namePrefix);
+    }
+
+    /** Like {@link #scanSegments(String)}, in any {@code rows}. */
+    public static Stream<SegmentRow> scanSegments(MetadataView rows, String namePrefix) {
         return rows.scanSegmentNames(namePrefix, "")
                 .map(Map.Entry::getValue)
                 .gather(Gatherers.windowFixed(LOOKUPS_PER_BATCH))
