@@ -9,3 +9,4 @@
 - **Cost.** An erasure lists all segments, and needs all containers. It sends one request for each segment whose retention policy has changed since its creation.
 - **Open.** Earlier copies have no origin. A late PUT is excluded only by a permanent object under every deleted key, so the next audit remains the remedy.
 - **Tests.** `SelectionEndToEndTest.erasureFailsWhileARecoveredCopyRemains`, and for a restore `BackupEndToEndTest.backsUpVerifiesPrunesAndRestores`.
+  `ErasureTest.erasureLeavesNoObjectThatADelayedRequestCreates` is an expected failure, and first requires that the next audit deletes the object.

@@ -14,6 +14,6 @@
 
 - **Precautions.** A log chunk of those histories stays unproved, since only their records tell it from a fenced owner's. An unproved entry of lost+found lowers its segment's limit.
   A segment without a fork length at a restore, such as one that was in its grace period then, has the limit 0.
-- **Open.** A store that an earlier version restored lacks the list until it is restored again.
+- **Open.** A store that an earlier version restored lacks the list until it is restored again. `repair export` still yields those bytes. `lossOfTheTablesLosesNoChunkOfAHistoryBeforeARestoreOfFormat8` is an expected failure.
 - **Tests.** In `RestoredStoreRepairTest`: `lossOfTheTablesLosesNoChunkOfAHistoryBeforeTheRestoredOne` and `chunkThatAnEarlierRestoreDiscardedReplacesNoBytes`.
 - **Cost.** A restore's first record grows by two varints for each fork row of the earlier histories. It is an addition of format 9.

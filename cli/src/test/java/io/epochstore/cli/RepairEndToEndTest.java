@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
@@ -17,7 +19,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +60,34 @@ class RepairEndToEndTest {
             assertThat(runCommand(0, "repair", store)).startsWith("Repaired 0 of 4 containers");
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--container=4", store);
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--object=truck", store);
+        }
+    }
+
+    @Test
+    void auditLogHasARepair(@TempDir Path directory) throws InterruptedException, IOException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1);
+                S3Stores stores = cluster.openStores()) {
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            String store = "--store=" + cluster.processes().getStoreUri();
+            runCommand(0, "segment", "create", "truck", server);
+            String key = new EpochKey(Routing.getContainerOfName("truck", 4), Format.FIRST_EPOCH).format();
+            stores.getRetryingStore().delete(List.of(key));
+
+            assertThat(runCommand(0, "repair", store)).contains("Repaired 1 of 4 containers");
+            runCommand(0, "segment", "seal", "truck", server);
+
+            List<String> auditLines = new ArrayList<>();
+            try (Stream<Path> logs = Files.list(cluster.processes().getLogDirectory())) {
+                for (Path log : logs.toList()) {
+                    auditLines.addAll(Files.readAllLines(log));
+                }
+            }
+            auditLines.removeIf(line -> !line.contains(" AuditLog - "));
+            assertThat(auditLines).anyMatch(line -> line.contains("method=SealSegment"));
+            KnownBug.expectFailure(
+                    "bug-audit-log-omits-store-commands",
+                    () -> assertThat(auditLines)
+                            .anySatisfy(line -> assertThat(line).containsIgnoringCase("repair")));
         }
     }
 

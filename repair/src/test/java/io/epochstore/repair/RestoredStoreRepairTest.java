@@ -21,6 +21,8 @@ import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
 import io.epochstore.core.recovery.SkippedEpochs;
+import io.epochstore.core.recovery.UnlinkedRestores;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.repair.fsck.FsckReport;
 import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
@@ -482,6 +484,27 @@ class RestoredStoreRepairTest {
             loseTablesAndAdopt(fixture);
 
             assertThat(readOnlySegment(fixture)).isEqualTo("aaabbbccc");
+        });
+    }
+
+    @Test
+    void lossOfTheTablesLosesNoChunkOfAHistoryBeforeARestoreOfFormat8() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            appendAndBackUp(fixture, "aaa");
+            restoreChunks(fixture, Map.of());
+            appendToTruck(fixture, "bbb");
+            restoreChunks(fixture, Map.of());
+            UnlinkedRestores.removeAncestorLinks(
+                    cluster.openStore(), cluster.recoverVersion().journal().epoch() - 1);
+            appendToTruck(fixture, "ccc");
+
+            RepairReport report = loseTablesAndAdopt(fixture);
+
+            assertThat(report.lostAndFound()).anyMatch(entry -> entry.startOffset() == 0);
+            KnownBug.expectFailure(
+                    "bug-repair-forgets-histories-before-a-restore",
+                    () -> assertThat(report.lostAndFound())
+                            .allMatch(entry -> entry.reason() == LostAndFoundRow.Reason.NO_SEGMENT));
         });
     }
 

@@ -22,8 +22,11 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -70,6 +73,36 @@ class ErasureTest {
                             segment -> assertThat(UndoTest.readRecoverable(cluster, container, segment.segmentId(), 0))
                                     .isEqualTo("text"));
             assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The former owner has sent the PUT of its checkpoint's pack before the takeover. */
+    @Test
+    void erasureLeavesNoObjectThatADelayedRequestCreates() {
+        runScenario(CONFIG, cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, NAME);
+            cluster.append(first, writer.newAppend(1, SECRET));
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().startsWith("c3/E1/pack/"),
+                    new StoreFault.Hold(release));
+            var _ = first.checkpointNow();
+            cluster.sleepMillis(500);
+            Container container = cluster.openContainer("b");
+            erase(cluster, container, writer);
+            assertErased(cluster);
+
+            release.complete(null);
+            cluster.sleepMillis(1000);
+
+            List<String> remainingKeys = findKeysWith(cluster, SECRET);
+            cluster.await(container.auditNow(0));
+            cluster.await(container.collectNow());
+            assertErased(cluster);
+            KnownBug.expectFailure(
+                    "bug-erasure-misses-copies", () -> assertThat(remainingKeys).isEmpty());
         });
     }
 

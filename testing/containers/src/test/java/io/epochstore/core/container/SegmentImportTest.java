@@ -24,6 +24,7 @@ import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -258,6 +259,39 @@ class SegmentImportTest {
             cluster.sleepMillis(60_000);
             assertThat(cluster.await(repaired.getSegmentInfo(segmentId)).startOffset())
                     .isEqualTo(12);
+        });
+    }
+
+    /** The original has one append. Without rows and origin, the two extents of its copy equal two appends. */
+    @Test
+    void retentionSplitsNoAppendOfTheOriginalAfterTheLossOfAllRows() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container container = cluster.openContainer("a");
+            Writer writer = beginCopy(cluster, container);
+            appendExtents(cluster, container, writer, 2);
+            finishCopy(cluster, container, writer, List.of(new CommitTime(8, 1)), RetentionPolicy.KEEP_ALL);
+            cluster.await(container.collectNow());
+            container.close();
+            // The upload of a table merge may be in flight.
+            cluster.sleepMillis(1000);
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            cluster.repairContainer(buckets);
+            cluster.adoptLostAndFound(buckets);
+            cluster.reopenSuspendedSegments(buckets);
+            cluster.releaseRepairPin(buckets);
+            Container repaired = cluster.openContainer("b");
+            long segmentId =
+                    cluster.await(repaired.listSegments("", "", 1)).getFirst().segmentId();
+
+            cluster.await(repaired.setRetention(segmentId, new RetentionPolicy(0, 3)));
+            cluster.sleepMillis(60_000);
+
+            SegmentInfo info = cluster.await(repaired.getSegmentInfo(segmentId));
+            assertThat(info.length()).isEqualTo(8);
+            KnownBug.expectFailure(
+                    "bug-retention-splits-restored-append",
+                    () -> assertThat(info.startOffset()).isZero());
         });
     }
 
