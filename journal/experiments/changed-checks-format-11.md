@@ -147,4 +147,6 @@ No restored check found a bug in the product. The existing seeds of all simulati
 | `RepairChecker` | [Its exception](changed-checks-format-10.md) applies only within the bounds of the damaged block. Likewise, only the rows of that block now excuse a lost or outdated segment, where those of the whole chunk did |
 | Mutant `commit-time-steps-back` | Its one line no longer broke a guarantee. `CommitClock.recordCommit` reads both clocks, so a chunk with an early time counts as a late commit. The invariants held even with the store's clock 20 s behind for 30 s, and `RetentionTest` failed only since an expiry was *late*. The mutant now also takes that time from the store alone, and `AcknowledgedAppendsAreDurable` fails in all six runs of `StoreClockSimulationTest`. The single line remains as `chunk-time-ignores-node-clock` |
 
+In one longer run, 250 container seeds and 50 backup seeds passed with uncorrectable responses, and six further histories with the narrower `RepairChecker`.
+
 Two remain as they were: `verify faults` has the grace period by default, while `IndependentCheckTest` runs both modes, and no test checks the result of a repair that needs the repeated edits.

@@ -41,6 +41,69 @@ Of the other 68 on f4168447, 56 were caught. `merge-releases-unmoved-extents` en
 These had no result on f4168447 when the run's time ended: `ignore-restored-object`, `marker-ignores-grace`, `peer-position-ignored`, `prefix-drops-evicted-commit`, `publish-after-other-backup`, `retention-uses-replaced-policy`,
 `skip-fences`, `skip-suspect-interval`, `third-bucket-skips-lease-wait`, `unreachable-is-sealed` and `witness-ignores-reconnection`.
 
+The first ten, and `merge-releases-unmoved-extents`, then ran on 748fda27. Nine were caught unchanged, and two now name a test:
+
+| Mutant | Result |
+|---|---|
+| `peer-position-ignored` | `WitnessedTakeoverTest` |
+| `publish-after-other-backup` | `BackupsAreComplete`, seed 5 |
+| `skip-fences`, `unreachable-is-sealed`, `third-bucket-skips-lease-wait` | `FencedEpochsHaveNoEffect`, seeds 1, 2 and 12 |
+| `prefix-drops-evicted-commit` | `PrefixesSkipNothing`, seed 6 |
+| `marker-ignores-grace` | `ExactlyGarbageIsDeleted`, seed 8 |
+| `skip-suspect-interval` | `TimeLookupsSkipNothing`, seed 107 |
+| `retention-uses-replaced-policy` | `AcknowledgedAppendsAreDurable`, seed 276 |
+| `ignore-restored-object` | The search was stopped after 7 minutes on four shared cores, without a reported failure. It now names a case of `DamagedPayloadTest`, which catches it |
+| `merge-releases-unmoved-extents` | At seed 46, a precondition of the product rejects the gap between two extents before any invariant runs. It now names a case of `PackMergeTest`, which finds four extents missing |
+
+`retention-uses-replaced-policy` passed all of `RetentionTest`, and `third-bucket-skips-lease-wait` all of `FenceLeaseTest` and `SealOverwriteTest`. The first two classes now have a case that fails with that mutant.
+We had guessed that random seeds would miss the second; seed 12 finds it. [The review of the checks](changed-checks-format-11.md#restored-afterwards) explains the change to `commit-time-steps-back`.
+
+## Tests without their fixes
+
+No record says which of the new tests had never been seen to fail. So 42 that guard against lost data or wrong answers ran on 748fda27 with the deciding lines of their fix disabled, one fix at a time.
+Each has now failed in at least one of its cases. Two first passed without a part of their fix, and were corrected:
+
+- `wrong404sHideNeitherTheLatestBackupFromAReaderNorItsStoreFromAPrune` passed without the reader's second selection, since the catalog's copy, which was added later, made the first selection right. It now hides the copy too, and asserts that the first selection is outdated.
+- `consumersOffsetInAnEarlierTopicOfTheNameIsLowered` set the flag itself that `End.withTopic` derives. It now calls that method. It still does not cover the call in `OffsetCommitHandler`.
+
+| Disabled | Tests that fail |
+|---|---|
+| A prune keeps the backup before any repair, or before damage | `backupBeforeARepairThatLosesAWholeSegmentStays`, `pruneKeepsOnlyTheLastBackupBeforeADamagedChunk` |
+| Recoverable bytes do not replace held ones | `everyHeldByteCanBeRestoredFromTheBackupsThatAPruneKeeps` |
+| The search for a promotion's own objects | `pruneDeletesNothingOfAPromotedClusterAfterTheLossOfTheLastCatalog`, `backupWritesNothingInAPromotedRepositoryAfterTheLossOfTheLastCatalog` |
+| The listing of sources; a reader's second selection | `wrong404sHideNeitherTheLatestBackupFromAReaderNorItsStoreFromAPrune` |
+| A candidate does not supersede a source | `sourceIsSupersededOnlyByThePublicationOfTheLastCandidate` |
+| The catalog's copy | `repositoryContinuesAfterDamageToItsLastCatalog` |
+| The verification and the count of damaged chunks of lost+found | `corruptCopyOfAChunkOfLostAndFoundIsReportedAndReplaced`, `chunkOfLostAndFoundCountsAsDamagedUntilTheSourceHasIt` |
+| The parity in a copy | `copyOfATableChunkLacksTheDamageThatItsParityCorrects` |
+| A partial backup has the previous start time | `backupHasTheOtherContainersAndThePreviousStartTime` |
+| A repair marks a lost origin | `repairMarksACopyWhoseOriginIsLost` |
+| A repair replaces lost pins | `lossOfTheTablesKeepsThePinOfAPromotion`, `lossOfTheTablesKeepsThePinOfAnUnprovedImport` |
+| A repair keeps the ends of appends | `retentionSplitsNoAppendOfTheOriginalAfterARepair` |
+| Lost bytes make a writer's sequence unproved | `writerWhoseLaterAppendIsLostWithItsRowIsRefusedAfterAReopening` |
+| Pending deletions in a repair (three rules), a scan and a purge | `repairAppliesPendingDeletionsAndKeepsLaterPuts`, `lossOfTheSplitOfADeletionSuspendsItsSegmentAndKeepsTheLaterPut`, `readersMatchModel`, `restoredSegmentLacksTheAttributesOfAPendingDeletion`, `erasureLeavesNoBoundOfAPendingDeletion` |
+| A writer's tombstone proves a lost checkpoint | `lostCheckpointOfAFormat1EpochUndoesNoRemovalOfAWriter` |
+| The report of a collected segment | `consumerLearnsOfASegmentWhoseGracePeriodEndedWhileItWasDisconnected`, `consumerWhosePrefixIsNotWatchedLearnsOfACollectedSegment`, `consumerLearnsOfACollectedSegmentAfterARepairHasLostItsRecord` |
+| Deferred watches | `consumersThatStartTogetherGetNoErrorForASegmentOfAnotherPrefix` |
+| Stored mismatches | `appendBehindAMismatchedResendIsNotStoredByTheNextOwner`, `appendBehindAMismatchedResendIsNotStoredAfterAnotherResendHasMatched`, `appendBehindAMismatchedResendIsNotStoredAfterAnEviction` |
+| A mismatch within one request; an unreadable original | `appendBehindAMismatchedResendOfAnUncommittedAppendIsNotStored`, `appendBehindAResendOfAnUnreadableAppendIsNotStored` |
+| The probe after a pause in an added bucket | `pausedOwnerAcknowledgesNothingInARetiredBucketAfterTheRepair` |
+| The revocation before the seals | `sealsReplaceNoCommittedCopyAfterTheLossOfTheFences` |
+| The clock period since `format` | `stepThatAllClocksShareExpiresNothingAtAStartWithoutAClockRecord` |
+| The reversal of a false relocation | `stoppedOriginalStartsAfterARelocationThroughAPortForward` |
+| The check of generations | `snapshotAtTheOriginalEndpointDoesNotUseTheAddedBucketBeforeOrAfterTheOriginalStops` |
+| A topic keeps the leader epoch of its name | `leaderEpochOfANameNeverDecreases` |
+| The lowering of a stale Kafka commit | `positionAmongLostRecordsIsLoweredIfItIsCommittedAfterTheRestore`, `consumersOffsetInAnEarlierTopicOfTheNameIsLowered` |
+| Only an offset that retention has passed expires | `onlyOldOffsetsThatRetentionHasPassedExpire` |
+| The age of a topic with a reused name | `reuseOfANameIsDetectedByANodeWhoseClockIsBehind` |
+
+The new tests of the module `cli`, most of those of `StoreIdentityTest`, and those of availability and memory were not run in this way.
+
+## Duplicated logic
+
+Of the repeated runs of six or more lines since 1519fd35, one in the product was logic: the loop over partitions of `ListOffsets` and `OffsetForLeaderEpoch`, which is now `PartitionQueries`. The others that were read are constructors, overrides and calls with
+equal arguments. Kafka's tests now share the closing of their cluster and the lookup of its metrics. Test scenarios still repeat their setup.
+
 ## The testers' earlier scripts
 
 On 0e90e667, 83 of the 85 passed, on a loaded machine. The takeover without ZooKeeper is open. The burst on equal nodes drained after 104 s there, against an ideal 35, and passed in one later run on f4168447 with cores of its own.
