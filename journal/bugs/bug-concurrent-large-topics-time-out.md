@@ -6,3 +6,5 @@
 - **Fix.** There are 1,024, and a page takes at most half of those that are free. Concurrent changes converge to equal shares, and leave one share free. All eight then ended within 34 to 42 s. Both are single runs on five shared cores.
 - **Cost.** Up to 768 more tasks of about 8 KiB, which are in no budget. Beyond the node's rate, concurrent creations now finish late together, instead of one after another.
 - **Test.** `TopicCatalogTest.largeCreationsDoNotMakeASmallerOneSerial`.
+- **Open.** If the node cannot create all partitions within the timeout, equal shares make every creation miss it. `ConcurrentCreationTest.someConcurrentCreationsEndInTime` is an expected failure: without CPU time,
+  twelve topics end after 22 to 30 s, against its timeout of 15 s. One after another, the first two end after 4 and 8 s. Serving the oldest large change first was not tried.

@@ -8,5 +8,6 @@
   63 reads of log slots, of which about 44 probe above the end, 22 of journal slots and 9 of progress markers. Only dropping those probes would suffice, and they detect losses while the witness is unavailable.
 - **The admission is not the limit.** A takeover already gives it up while it waits for the leases. 640 simulated takeovers with hints took 6.3 s at 12,500 requests a second, which is about the limit of the connections.
 - **Under load**, the containers that already served took most of the requests. [That is reduced](../decisions/many-takeovers.md), and the probes remain.
+  A node that inherits 2,048 busy containers takes 50 to 65 s on four cores, of which these requests need 30 to 40 s. The simulation has their count, but not the CPU time of the catch-up.
 - **A lost zone does not cause it.** Placement spreads the containers over all survivors: 9 on each with 1,024 containers on 60 nodes.
 - **Test.** `MassTakeoverTest.concurrentTakeoversStayWithinTheBoundOfOne`, an expected failure.

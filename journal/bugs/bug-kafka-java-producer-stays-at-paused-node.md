@@ -16,3 +16,6 @@
 - **Cost.** Such a producer sends nothing for 200 ms at some of its refreshes, which are 5 minutes apart by default.
 - **Open.** A pause at the first refresh. Redirecting `InitProducerId` too would delay the start of every Java producer, since that request names no topic.
 - **Test.** `KafkaFailoverTest.producerOfOnePartitionLeavesAPausedLeaderWhileARefreshIsDue`.
+  `producersLeaveALeaderThatIsPausedAtTheirFirstRefresh` is an expected failure for the open case, beside a producer with the suggested backoff that succeeds.
+  Only a producer without a second connection is affected, which was 7 of 25 on three nodes. If its record is in flight beside the refresh, the jitter of two backoffs decides:
+  6 of those 7 stayed, and 1 of 10 in another run. The test therefore allows one request in flight, with which 4 or 5 of 5 stayed in each of five runs.

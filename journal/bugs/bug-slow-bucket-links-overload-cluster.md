@@ -45,3 +45,7 @@ With the final rules, `burst` drained in 49 s, against an ideal 35 s, with a p99
 `CancelledUploadTest`, `StoreMonitorTest.bucketThatHasAnsweredLateMayTimeOutForLongerWhileAnotherWorks`, `ContainerProgressTest.stallsExcludeNoMemberBeyondAThirdOfTheCluster`,
 `SaturationTest.limitsOfOverAThirdOfTheMembersEndSoonAfterTheFault`, `CapacityTest.slowTransferProbesDoNotExcludeALoadedMemberWithAQueue`, and in `MembershipPolicyTest`,
 `membersThatCanCommitFailOverBeyondAThirdOnlyAfterADelay` and `failuresWithinABackoffDoNotLengthenIt`.
+
+`SlowBucketTest.containerLeavesABucketBehindASlowUplinkInTime` is an expected failure for the remainder. One container appends 0.5 MB/s, without a controller, and the link to its log's bucket carries half of that for 40 s.
+The slowest append took 19 to 43 s at six start times of the fault, against 6 s, and 0.3 s if the link to another bucket was slow. In a trace, the queue also made the bucket count as unreachable,
+which postponed the renewal twice.

@@ -36,4 +36,5 @@ On loopback, 150 appends of 1 MB took 1.7, 1.8 and 2.1 s before, and 2.0, 1.9 an
 **Remains.** The limit needs a measurement. A burst of `tryAppend` within the first 2 s, or a stall of a container that was keeping up, can still buffer more than the container then completes. Appends that
 each take over 2 s on their link look like a stall; `awaitUploadWindow` covers them.
 
-**Test.** `OverloadedContainerTest`.
+**Test.** `OverloadedContainerTest`. Its `appendsOfABurstDoNotTimeOut` and `appendsOfAStallDoNotTimeOut` are expected failures for the remainder. The same burst through `append` passes, and so does the same stall
+if the container regains its rate.

@@ -12,6 +12,7 @@ import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.emulator.control.Operation;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
@@ -39,6 +40,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -299,6 +301,80 @@ class KafkaFailoverTest {
             } finally {
                 paused.resume();
             }
+        }
+    }
+
+    /**
+     * The request for another topic makes the first refresh due after the pause, on a machine of any speed. The first producer has the
+     * suggested {@code reconnect.backoff.ms}, and the others the default. Each gets at least four request timeouts, as with the defaults.
+     */
+    @Test
+    void producersLeaveALeaderThatIsPausedAtTheirFirstRefresh() throws Exception {
+        TopicPartition partition =
+                clients.createTopic("first-refresh", 1, Map.of()).getFirst();
+        String otherTopic = clients.createTopic("other", 1, Map.of()).getFirst().topic();
+        int requestTimeoutMillis = 3000;
+        List<KafkaProducer<String, String>> producers = new ArrayList<>();
+        try {
+            for (int reconnectBackoffMillis : new int[] {1000, 50, 50, 50, 50, 50}) {
+                producers.add(createProducerWithOneConnection(partition, requestTimeoutMillis, reconnectBackoffMillis));
+            }
+            LocalNode paused = findNode(producers
+                    .getFirst()
+                    .partitionsFor(partition.topic())
+                    .getFirst()
+                    .leader());
+            paused.pause();
+            try {
+                List<Future<RecordMetadata>> results = new ArrayList<>();
+                for (KafkaProducer<String, String> producer : producers) {
+                    assertThat(tryGetMetadata(producer, otherTopic)).isFalse();
+                    results.add(producer.send(createRecord(partition, "second")));
+                }
+                results.getFirst().get();
+                Thread.sleep(3L * requestTimeoutMillis);
+
+                KnownBug.expectFailure(
+                        "bug-kafka-java-producer-stays-at-paused-node",
+                        () -> assertThat(results).allMatch(Future::isDone));
+            } finally {
+                paused.resume();
+            }
+        } finally {
+            producers.forEach(producer -> producer.close(Duration.ZERO));
+        }
+    }
+
+    /**
+     * Returns a producer that has sent one record. A new one asks a random node for metadata, so about every third has only one connection.
+     * With one request in flight, a record waits behind a refresh. Otherwise both are retried, and the jitter of their backoffs orders them.
+     */
+    private static KafkaProducer<String, String> createProducerWithOneConnection(
+            TopicPartition partition, int requestTimeoutMillis, int reconnectBackoffMillis) throws Exception {
+        while (true) {
+            var producer = clients.createProducer(Map.of(
+                    "request.timeout.ms", requestTimeoutMillis,
+                    "reconnect.backoff.ms", reconnectBackoffMillis,
+                    "reconnect.backoff.max.ms", reconnectBackoffMillis,
+                    "max.in.flight.requests.per.connection", 1,
+                    "max.block.ms", 0));
+            while (!tryGetMetadata(producer, partition.topic())) {
+                Thread.sleep(20);
+            }
+            producer.send(createRecord(partition, "first")).get();
+            if (countAnsweringBrokers(producer) == 1) {
+                return producer;
+            }
+            producer.close();
+        }
+    }
+
+    /** Starts a refresh and returns false if {@code producer} lacks the metadata of {@code topic}. */
+    private static boolean tryGetMetadata(KafkaProducer<String, String> producer, String topic) {
+        try {
+            return !producer.partitionsFor(topic).isEmpty();
+        } catch (TimeoutException _) {
+            return false;
         }
     }
 

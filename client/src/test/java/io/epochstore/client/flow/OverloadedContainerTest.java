@@ -2,6 +2,7 @@ package io.epochstore.client.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -120,6 +121,40 @@ final class OverloadedContainerTest {
         runLoad(60, 100, 20_000);
 
         assertThat(refusedStepCount).isZero();
+    }
+
+    /** Only {@code tryAppend} is admitted before the rate of the container is measured. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendsOfABurstDoNotTimeOut(boolean blocking) {
+        isBlocking = blocking;
+
+        runLoad(1, 500_000, 2500);
+        runLoad(300, 0, 2500);
+
+        verifyNoAppendTimedOut(/* isFailureExpected= */ !blocking);
+    }
+
+    /** The stall buffers 750,000 appends, which need 25 s at the earlier rate and 300 s at the lower one. */
+    @ParameterizedTest
+    @ValueSource(ints = {2 * OFFERED_RATE, 2500})
+    void appendsOfAStallDoNotTimeOut(int laterAcknowledgementRate) {
+        isBlocking = true;
+
+        runLoad(5, OFFERED_RATE, 2 * OFFERED_RATE);
+        runLoad(50, OFFERED_RATE, 0);
+        runLoad(300, OFFERED_RATE, laterAcknowledgementRate);
+
+        verifyNoAppendTimedOut(/* isFailureExpected= */ laterAcknowledgementRate < OFFERED_RATE);
+    }
+
+    private void verifyNoAppendTimedOut(boolean isFailureExpected) {
+        Runnable assertion = () -> assertThat((long) maxAgeSeconds).isLessThan(REQUEST_TIMEOUT.toSeconds());
+        if (isFailureExpected) {
+            KnownBug.expectFailure("bug-small-appends-time-out-in-buffer", assertion::run);
+        } else {
+            assertion.run();
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.epochstore.server.controller.FluidCluster.MEAN_LOAD;
 import static io.epochstore.server.controller.FluidCluster.MEMBER_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import java.util.List;
 import java.util.Random;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SaturationTest {
     private static final double SLOW_CAPACITY = 0.45 * MEAN_LOAD;
     private static final List<Long> SLOW_MEMBERS = List.of(3L, 7L, 11L);
+    private static final long MAX_ZONE_LOSS_DELAY_MILLIS = 10_000;
 
     private final FluidCluster cluster = new FluidCluster(1);
 
@@ -124,6 +126,33 @@ class SaturationTest {
         cluster.runForSeconds(120);
 
         assertThat(cluster.getFailoverCount()).isLessThan(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1.5, 0"})
+    void lostZoneStallsAppendsBrieflyWithoutAPeakOrACostOfMoves(double demandFactor, double moveCostFactor) {
+        assertThat(measureZoneLossDelayMillis(demandFactor, moveCostFactor)).isLessThan(MAX_ZONE_LOSS_DELAY_MILLIS);
+    }
+
+    @Test
+    void lostZoneAtPeakStallsAppendsBriefly() {
+        long delayMillis = measureZoneLossDelayMillis(/* demandFactor= */ 1.5, /* moveCostFactor= */ 1);
+
+        KnownBug.expectFailure(
+                "bug-zone-loss-at-peak-stalls-appends",
+                () -> assertThat(delayMillis).isLessThan(MAX_ZONE_LOSS_DELAY_MILLIS));
+    }
+
+    /** Returns the highest delay in 40 s without a zone. The capacity is that measured in {@code workloads/vehicles-quarter.json}. */
+    private long measureZoneLossDelayMillis(double demandFactor, double moveCostFactor) {
+        setAllCapacities(130e6);
+        cluster.setMoveCostFactor(moveCostFactor);
+        cluster.setDemandFactor(demandFactor);
+        cluster.runForSeconds(20);
+        cluster.clearStatistics();
+        List.of(2L, 5L, 8L, 11L, 14L).forEach(cluster::silenceMember);
+        cluster.runForSeconds(40);
+        return cluster.getDelayMillis(1);
     }
 
     @Test

@@ -29,6 +29,13 @@ final class StoreFaults {
         this.network = network;
     }
 
+    /** Returns the fault of one request that gets no response, and so fails at the attempt's timeout. */
+    static StoreFault failAfterTimeout(SimulatedNetwork network) {
+        var outcome = new CompletableFuture<StoreFault>();
+        network.schedule(ATTEMPT_TIMEOUT, () -> outcome.complete(FAILURE));
+        return new StoreFault.Defer(outcome);
+    }
+
     /** Fails the log PUTs of {@code host} until the result is cancelled. */
     Cancellable failLogPuts(String host, boolean byTimeout) {
         logFailureDelaysByHost.put(host, byTimeout ? ATTEMPT_TIMEOUT : Duration.ZERO);

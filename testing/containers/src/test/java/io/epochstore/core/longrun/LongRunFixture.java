@@ -187,7 +187,11 @@ final class LongRunFixture {
 
     /** Opens the container on a new node, whose caches are empty. */
     void openContainer(TakeoverHint hint) {
-        container = createNode(1).createContainer(CONTAINER_ID);
+        openContainer(createNode(1), hint);
+    }
+
+    void openContainer(ContainerRuntime node, TakeoverHint hint) {
+        container = node.createContainer(CONTAINER_ID);
         await(container.open(hint));
     }
 
