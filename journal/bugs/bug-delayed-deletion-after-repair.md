@@ -17,6 +17,7 @@ On real processes, with DELETEs held in the emulator, 10 of 20 segments kept the
 | **Copy those that compaction can replace: packs, and segment chunks below 2 MB** | Chosen. All 20 segments keep their bytes in the same run |
 
 - **Fix.** In a store with a retired chunk bucket, such a chunk is copied unless an exact row references it, also for lost+found. The test is `LostChunkBucketTest.delayedDeletionRemovesNoChunkThatTheRepairUses`, with the mutant `lost-mark-ignored`.
-- **Cost.** Up to an hour of the container's ingest and the small chunks of its slow segments are copied, in chunks of up to 8 MB. An adoption copies small ones again. A later rebuild also lists the originals in lost+found.
+- **Cost.** Up to an hour of the container's ingest and the small chunks of its slow segments are copied, in chunks of up to 8 MB. An adoption copies small ones again.
+- **A mistake.** At first, a repeated `repair` added the originals of the copies to lost+found, and so rebuilt the container again. It now omits a chunk whose bytes have a listed, intact copy.
 - **Still open.** A larger chunk is marked only after a truncation or deletion, or if its upload was abandoned. The repair can revive either kind, and the DELETE then leaves a missing chunk, which needs another repair.
   No live byte that had a referenced copy outside the lost bucket is affected. The expected failure is `delayedDeletionOfALargeTruncatedChunkDamagesNoRepairedSegment`.

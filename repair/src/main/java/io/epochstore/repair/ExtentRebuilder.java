@@ -1,5 +1,8 @@
 package io.epochstore.repair;
 
+import java.util.function.Predicate;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -178,7 +181,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     private List<ByteSource> copyDeletableSources(long segmentId, List<ByteSource> sources) {
         List<ByteSource> kept = new ArrayList<>();
         List<List<ByteSource>> runs = new ArrayList<>();
-        for (ByteSource source : sources.stream()
+        for (ByteSource source : omitCopiedSources(segmentId, sources).stream()
                 .sorted(Comparator.comparingLong(ByteSource::startOffset))
                 .toList()) {
             if (!isDeletable(segmentId, source)) {
@@ -191,6 +194,17 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         }
         runs.forEach(run -> kept.add(copyRun(segmentId, run)));
         return kept;
+    }
+
+    /** Omits the originals of the copies that an earlier repair has listed in lost+found. */
+    private List<ByteSource> omitCopiedSources(long segmentId, List<ByteSource> sources) {
+        RangeSet<Long> listedOffsets = TreeRangeSet.create();
+        Predicate<ByteSource> isListed = source -> lostAndFound.hasProvedOffsets(segmentId, source);
+        sources.stream().filter(isListed).forEach(source -> listedOffsets.add(source.getOffsets()));
+        return sources.stream()
+                .filter(isListed.or(
+                        source -> !context.mayHaveLostMark(source) || !listedOffsets.encloses(source.getOffsets())))
+                .toList();
     }
 
     /** The operator may empty a retired bucket after the repair. The repair that first lists a segment copies its other chunks. */

@@ -210,6 +210,9 @@ class LostChunkBucketTest {
             buckets.retireLostChunkBucket(1);
             cluster.repairContainer(buckets);
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+            List<String> repairedKeys = cluster.findKeys("/epoch/");
+            cluster.repairContainer(buckets);
+            assertThat(cluster.findKeys("/epoch/")).isEqualTo(repairedKeys);
 
             release.complete(null);
             cluster.sleepMillis(1000);
