@@ -6,3 +6,12 @@
 - **Test.** `LostMetadataRepairTest.lossOfTheTableChunksAfterADeletionDoesNotRestoreTheSegment`, an expected failure. It first requires that a returned segment is suspended.
 - **Fixed in part.** If only the block with the deleted row is corrupt, the row of the name proves the deletion. The segment stays absent, and its remaining bytes go to lost+found
   (`lossOfTheBlockWithADeletionDoesNotRestoreTheSegment`). The loss of a whole chunk takes both rows, and leaves the objects of a live segment whose later row is lost.
+
+## Prototypes
+
+Both keep the segment absent, and neither was kept. Each figure is one simulated run.
+
+| Prototype | Result |
+|---|---|
+| The repair moves each segment whose latest row may be lost to lost+found | The test passes, but live segments disappear too. Seven of the class's other tests fail, such as those of seals and writers |
+| Each deletion is followed by the erasure's rewrite of the tables, so that no older row survives | Among 2,000 segments, one deletion writes 247 kB of tables instead of 1 kB. The loss of those chunks then takes the names of the other segments, which it had left intact |

@@ -15,5 +15,7 @@
 - **Precautions.** A log chunk of those histories stays unproved, since only their records tell it from a fenced owner's. An unproved entry of lost+found lowers its segment's limit.
   A segment without a fork length at a restore, such as one that was in its grace period then, has the limit 0.
 - **Open.** A store that an earlier version restored lacks the list until it is restored again. `repair export` still yields those bytes. `lossOfTheTablesLosesNoChunkOfAHistoryBeforeARestoreOfFormat8` is an expected failure.
+- **Tried for those stores.** A prototype read the links from the surviving tables during the repair. In a small simulated container it proved the oldest chunk after the loss of a chunk with only extents,
+  but not after that of the largest chunk, or of all. It was not kept: a release may have removed the rows of unproved chunks that a promotion's pin still keeps, so the repair could serve discarded bytes.
 - **Tests.** In `RestoredStoreRepairTest`: `lossOfTheTablesLosesNoChunkOfAHistoryBeforeTheRestoredOne` and `chunkThatAnEarlierRestoreDiscardedReplacesNoBytes`.
 - **Cost.** A restore's first record grows by two varints for each fork row of the earlier histories. It is an addition of format 9.

@@ -1,12 +1,11 @@
 package io.epochstore.repair;
 
-import java.util.function.Predicate;
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Streams;
+import com.google.common.collect.TreeRangeSet;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the repaired extent rows of all segments, as a stream in key order. Blocks; not thread-safe; single use. */
