@@ -236,8 +236,8 @@ public sealed class AttributeTables {
         }
 
         /** See {@link PendingDeletions#expandDeletions}. */
-        public int expandPendingDeletions(long segmentId, int maxCount) {
-            return getPendingDeletions().expandDeletions(segmentId, maxCount, changes);
+        public PendingDeletions.Expansion expandPendingDeletions(long segmentId, @Nullable AttributeKey startKey, int maxCount) {
+            return getPendingDeletions().expandDeletions(segmentId, startKey, maxCount, changes);
         }
 
         /**

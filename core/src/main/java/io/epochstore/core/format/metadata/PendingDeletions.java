@@ -44,6 +44,14 @@ public final class PendingDeletions {
     private final RowCodec codec;
     private final TableView rows;
 
+    /**
+     * The result of one step of {@link #expandDeletions}.
+     *
+     * @param rowCount the rows and tombstones crossed, which is below the step's limit only if no deletion follows {@code nextKey}
+     * @param isComplete whether the segment has no deletion left
+     */
+    public record Expansion(int rowCount, @Nullable AttributeKey nextKey, boolean isComplete) {}
+
     PendingDeletions(RowCodec codec, TableView rows) {
         this.codec = codec;
         this.rows = rows;
@@ -108,17 +116,27 @@ public final class PendingDeletions {
     }
 
     /**
-     * Replaces the deletions of a segment with tombstones in {@code changes}, which the reads of this object must see. Returns the
-     * number of rows and tombstones that it has crossed, which is below {@code maxCount} only if no deletion remains.
+     * Replaces the deletions of a segment with tombstones in {@code changes}, which the reads of this object must see.
+     *
+     * @param startKey the {@code nextKey} of the previous step, or null. A checkpoint may defer the rows before it again at any
+     *     time, so an expansion that returned to them might never end
      */
-    int expandDeletions(long segmentId, int maxCount, WriteBatch changes) {
+    Expansion expandDeletions(long segmentId, @Nullable AttributeKey startKey, int maxCount, WriteBatch changes) {
         if (!containsSegment(segmentId)) {
-            return 0;
+            return new Expansion(0, startKey, /* isComplete= */ true);
         }
         int rowCount = 0;
-        Iterator<AttributeRange> ranges = iterateFrom(segmentId, Table.PENDING_DELETIONS.encodeKey(segmentId));
+        AttributeKey nextKey = startKey;
+        byte[] firstKey = Table.PENDING_DELETIONS.encodeKey(segmentId);
+        Iterator<AttributeRange> ranges =
+                iterateFrom(segmentId, startKey == null ? firstKey : encodeKey(segmentId, startKey));
         while (rowCount < maxCount && ranges.hasNext()) {
             AttributeRange range = ranges.next();
+            if (startKey != null && range.contains(startKey) && startKey.index() < range.lastIndex()) {
+                changes.put(encodeDeletion(
+                        segmentId, new AttributeRange(range.namespace(), startKey.index() + 1, range.lastIndex())));
+                range = new AttributeRange(range.namespace(), range.firstIndex(), startKey.index());
+            }
             TableView.ScanRange keys = AttributeTables.toScanRange(segmentId, range);
             for (var remaining =
                             rows.scanWithTombstones(keys.firstKey(), keys.end()).iterator();
@@ -127,19 +145,22 @@ public final class PendingDeletions {
                 Row row = remaining.next();
                 if (rowCount == maxCount) {
                     changes.put(encodeDeletion(segmentId, AttributeTables.getRemainder(codec, range, row)));
-                    return maxCount;
+                    return new Expansion(maxCount, AttributeTables.decodeKey(codec, row, 1), /* isComplete= */ false);
                 }
                 if (!row.isTombstone()) {
                     changes.delete(row.getKey());
                 }
             }
-            changes.delete(encodeKey(segmentId, getLastRowKey(range)));
+            nextKey = getLastRowKey(range);
+            changes.delete(encodeKey(segmentId, nextKey));
             rowCount = Math.min(rowCount + 1, maxCount);
         }
-        if (rowCount < maxCount) {
+        boolean isComplete = rowCount < maxCount
+                && (startKey == null || !iterateFrom(segmentId, firstKey).hasNext());
+        if (isComplete) {
             changes.delete(encodeSegmentKey(segmentId));
         }
-        return rowCount;
+        return new Expansion(rowCount, nextKey, isComplete);
     }
 
     /** Returns the attribute rows and tombstones of one segment from {@code firstKey} to {@code end} that no deletion contains. */

@@ -120,7 +120,7 @@ public final class Marker {
         if (next.isPresent()) {
             cursor = next.get();
         } else if (fullPage) {
-            cursor = new Cursor(segmentIds.getLast() + 1, 0);
+            cursor = new Cursor(segmentIds.getLast() + 1, 0, null);
         } else {
             onSweepEnded.run();
             pendingMarks = false;

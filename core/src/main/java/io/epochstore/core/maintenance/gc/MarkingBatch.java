@@ -1,16 +1,19 @@
 package io.epochstore.core.maintenance.gc;
 
+import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.metadata.ChunkReferences;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.PendingDeletions;
 import io.epochstore.core.format.metadata.SegmentProgressRow;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.WriterRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One bounded step of marking: removes dead extents of truncated and deleted segments, and marks their chunks. Its
@@ -24,9 +27,15 @@ final class MarkingBatch {
     /** The progress in the attributes of the current segment, which keeps a batch off the tombstones of the previous ones. */
     private long expiryOffset;
 
-    /** Where a batch starts. The segment's attributes that expire below {@code expiryOffset} are already removed. */
-    record Cursor(long segmentId, long expiryOffset) {
-        static final Cursor FIRST = new Cursor(0, 0);
+    /** The progress in the pending deletions of the current segment. */
+    private @Nullable AttributeKey deletionKey;
+
+    /**
+     * Where a batch starts. The segment's attributes that expire below {@code expiryOffset} are already removed, and its pending
+     * deletions before {@code deletionKey} wait for the next sweep.
+     */
+    record Cursor(long segmentId, long expiryOffset, @Nullable AttributeKey deletionKey) {
+        static final Cursor FIRST = new Cursor(0, 0, null);
     }
 
     private MarkingBatch(MetadataBatch rows, int maxRows) {
@@ -54,8 +63,9 @@ final class MarkingBatch {
     private Optional<Cursor> markUntilFull(List<Long> segmentIds, Cursor start) {
         for (long segmentId : segmentIds) {
             expiryOffset = segmentId == start.segmentId() ? start.expiryOffset() : 0;
+            deletionKey = segmentId == start.segmentId() ? start.deletionKey() : null;
             if (!markSegment(segmentId)) {
-                return Optional.of(new Cursor(segmentId, expiryOffset));
+                return Optional.of(new Cursor(segmentId, expiryOffset, deletionKey));
             }
         }
         return Optional.empty();
@@ -66,11 +76,16 @@ final class MarkingBatch {
         SegmentRow segment = rows.getSegment(segmentId)
                 .orElseThrow(
                         () -> new IllegalStateException("segment " + segmentId + " awaits marking but has no row"));
+        boolean hasDeletions = false;
         // Attributes come first, so that none that expires below the progress of the extents remains.
         if (segment.isPurged()) {
             remainingRows -= rows.getAttributes().purgeSegment(segmentId, remainingRows);
         } else {
-            remainingRows -= rows.getAttributes().expandPendingDeletions(segmentId, remainingRows);
+            PendingDeletions.Expansion expansion =
+                    rows.getAttributes().expandPendingDeletions(segmentId, deletionKey, remainingRows);
+            remainingRows -= expansion.rowCount();
+            deletionKey = expansion.nextKey();
+            hasDeletions = !expansion.isComplete();
             removeExpiredAttributes(segment);
         }
         removeExtents(segmentId, segment.isPurged() ? Long.MAX_VALUE : segment.getStoredStartOffset());
@@ -87,7 +102,7 @@ final class MarkingBatch {
         }
         if (segment.isPurged()) {
             rows.deleteSegment(segmentId);
-        } else {
+        } else if (!hasDeletions) {
             rows.deletePendingMark(segmentId);
         }
         return true;

@@ -184,6 +184,54 @@ class AttributeLoadTest {
                 });
     }
 
+    /** Each checkpoint defers the whole range again, sooner than marking can cross it. */
+    @Test
+    void markingEndsWhileALargeDeletionIsRepeated() {
+        GcSettings gc = GcSettings.DEFAULT;
+        runScenario(
+                ContainerConfig.DEFAULT
+                        .withTable(new TableSettings(32 << 10, 1 << 20, 4, 256 << 10, 2, /* deletionBudgetBytes= */ 0))
+                        .withGc(new GcSettings(
+                                gc.interval(),
+                                /* batchSize= */ 40,
+                                gc.maxClockSkew(),
+                                gc.fencedEpochAuditDelays(),
+                                gc.auditRotationInterval())),
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "index");
+                    int deletedCount = 5000;
+                    // The attributes fill deep levels, so that no merge drops the tombstones.
+                    AttributeValue value = AttributeValue.wrap(new byte[1000]);
+                    appendEach(
+                            cluster,
+                            container,
+                            writer,
+                            2 * deletedCount,
+                            index -> new AppendMetadata(AttributeUpdate.ofPuts(
+                                    List.of(new AttributeUpdate.Put(new AttributeKey(1, index), value)))));
+                    cluster.await(container.checkpointNow());
+                    cluster.sleepMillis(120_000);
+                    cluster.store.setLatencyModel(_ -> ROUND_TRIP);
+                    var deletion =
+                            new AttributeUpdate(List.of(), List.of(new AttributeRange(1, 0, deletedCount - 1)), List.of());
+                    cluster.await(container.updateAttributes(writer.segmentId(), deletion));
+
+                    CompletableFuture<Void> collection = container.collectNow();
+                    for (int round = 0; round < 200 && !collection.isDone(); round++) {
+                        cluster.await(container.updateAttributes(writer.segmentId(), deletion));
+                        cluster.await(container.checkpointNow());
+                        cluster.sleepMillis(1000);
+                    }
+
+                    assertThat(collection).isCompleted();
+                    assertThat(countStoredAttributes(cluster, writer)).isEqualTo(deletedCount);
+                    cluster.sleepMillis(120_000);
+                    assertThat(PendingDeletionTest.listPendingSegmentIds(cluster)).isEmpty();
+                });
+    }
+
     /** A merge takes all attributes of a segment in a level, and the batches of marking would fill level 0 meanwhile. */
     @Test
     void checkpointsDoNotWaitForTheMergesOfALargeDeletion() {
