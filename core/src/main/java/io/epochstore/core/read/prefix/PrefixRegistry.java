@@ -35,6 +35,11 @@ public final class PrefixRegistry {
     /** Bounds the heap while publications stall. Further prefixes wait in {@link #deferredWatches}. */
     private static final int MAX_PENDING_WATCHES = 1024;
 
+    /** Bounds {@link #orphanedWatches}, which no subscription is charged for, to about 2 MB. */
+    private static final int MAX_ORPHANED_CHARS = 1 << 20;
+
+    private static final int ORPHAN_OVERHEAD_CHARS = 48;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     /** Ends a round of retries, so that its cost does not grow with the number of subscriptions. */
@@ -60,6 +65,11 @@ public final class PrefixRegistry {
 
     /** The prefixes, which their subscriptions already hold, that wait for room in {@link #pendingWatches}. */
     private final SequencedMap<PrefixSubscription, String> deferredWatches = new LinkedHashMap<>();
+
+    /** The deferred prefixes whose subscriptions have ended. Their consumers may resume, so they still need watches. */
+    private final SequencedSet<String> orphanedWatches = new LinkedHashSet<>();
+
+    private int orphanedCharCount;
 
     /** {@code changeTables} publishes a change at once, and returns a future that completes when that is durable. */
     public PrefixRegistry(
@@ -115,8 +125,8 @@ public final class PrefixRegistry {
     }
 
     private void publishDeferredWatches() {
-        while (pendingWatches.size() < MAX_PENDING_WATCHES && !deferredWatches.isEmpty()) {
-            String prefix = deferredWatches.pollFirstEntry().getValue();
+        while (pendingWatches.size() < MAX_PENDING_WATCHES && !(orphanedWatches.isEmpty() && deferredWatches.isEmpty())) {
+            String prefix = takeDeferredPrefix();
             if (pendingWatches.add(prefix)) {
                 context.executeAfter(
                         changeTables.apply(rows -> rows.getPrefixWatches().addWatch(prefix)), _ -> {
@@ -127,6 +137,15 @@ public final class PrefixRegistry {
         }
     }
 
+    private String takeDeferredPrefix() {
+        if (orphanedWatches.isEmpty()) {
+            return deferredWatches.pollFirstEntry().getValue();
+        }
+        String prefix = orphanedWatches.removeFirst();
+        orphanedCharCount -= prefix.length() + ORPHAN_OVERHEAD_CHARS;
+        return prefix;
+    }
+
     void scheduleRetry(PrefixSubscription subscription) {
         refused.add(subscription);
         retryTimer.startIfIdle(RETRY_DELAY);
@@ -135,7 +154,10 @@ public final class PrefixRegistry {
     void removeSubscription(PrefixSubscription subscription) {
         subscriptions.remove(subscription);
         refused.remove(subscription);
-        deferredWatches.remove(subscription);
+        String prefix = deferredWatches.remove(subscription);
+        if (prefix != null && orphanedCharCount < MAX_ORPHANED_CHARS && orphanedWatches.add(prefix)) {
+            orphanedCharCount += prefix.length() + ORPHAN_OVERHEAD_CHARS;
+        }
         if (unloaded.remove(subscription)) {
             subscription.endLoad();
         }
