@@ -35,3 +35,8 @@ A new append that a caller sends before the reply to its resend is stored, and r
 A client of version 0.2 also reports `SEQUENCE_EXPIRED` as success. No node can fix that: it [cannot compare](bug-expired-resend-not-compared.md) an expired resend alone, and another error would fail that client's correct replays.
 
 - **Tests.** `ResendComparisonTest`, in which `resendWithAnotherPayloadIsRefusedAfterTheTruncationOfItsOriginal` is an expected failure.
+
+## More than 4,096 unacknowledged appends
+
+The node stores them, and that gives no wrong answer. On real processes, 40,960 appends were resent from memory, after a crash and after a checkpoint, with the same and with other payloads.
+The last 4,096 got their offsets or `RESEND_MISMATCH`, all earlier ones `SEQUENCE_EXPIRED`, and none was stored twice. A refusal would fail the Java client, which exceeds the limit while a callback blocks.

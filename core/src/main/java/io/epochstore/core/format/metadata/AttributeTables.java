@@ -236,7 +236,8 @@ public sealed class AttributeTables {
         }
 
         /** See {@link PendingDeletions#expandDeletions}. */
-        public PendingDeletions.Expansion expandPendingDeletions(long segmentId, @Nullable AttributeKey startKey, int maxCount) {
+        public PendingDeletions.Expansion expandPendingDeletions(
+                long segmentId, @Nullable AttributeKey startKey, int maxCount) {
             return getPendingDeletions().expandDeletions(segmentId, startKey, maxCount, changes);
         }
 

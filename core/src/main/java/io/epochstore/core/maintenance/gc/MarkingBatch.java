@@ -34,7 +34,8 @@ final class MarkingBatch {
      * Where a batch starts. The segment's attributes that expire below {@code expiryOffset} are already removed, and its pending
      * deletions before {@code deletionKey} wait for the next sweep.
      */
-    record Cursor(long segmentId, long expiryOffset, @Nullable AttributeKey deletionKey) {
+    record Cursor(
+            long segmentId, long expiryOffset, @Nullable AttributeKey deletionKey) {
         static final Cursor FIRST = new Cursor(0, 0, null);
     }
 

@@ -125,7 +125,8 @@ public final class PrefixRegistry {
     }
 
     private void publishDeferredWatches() {
-        while (pendingWatches.size() < MAX_PENDING_WATCHES && !(orphanedWatches.isEmpty() && deferredWatches.isEmpty())) {
+        while (pendingWatches.size() < MAX_PENDING_WATCHES
+                && !(orphanedWatches.isEmpty() && deferredWatches.isEmpty())) {
             String prefix = takeDeferredPrefix();
             if (pendingWatches.add(prefix)) {
                 context.executeAfter(

@@ -214,8 +214,8 @@ class AttributeLoadTest {
                     cluster.await(container.checkpointNow());
                     cluster.sleepMillis(120_000);
                     cluster.store.setLatencyModel(_ -> ROUND_TRIP);
-                    var deletion =
-                            new AttributeUpdate(List.of(), List.of(new AttributeRange(1, 0, deletedCount - 1)), List.of());
+                    var deletion = new AttributeUpdate(
+                            List.of(), List.of(new AttributeRange(1, 0, deletedCount - 1)), List.of());
                     cluster.await(container.updateAttributes(writer.segmentId(), deletion));
 
                     CompletableFuture<Void> collection = container.collectNow();
@@ -228,7 +228,8 @@ class AttributeLoadTest {
                     assertThat(collection).isCompleted();
                     assertThat(countStoredAttributes(cluster, writer)).isEqualTo(deletedCount);
                     cluster.sleepMillis(120_000);
-                    assertThat(PendingDeletionTest.listPendingSegmentIds(cluster)).isEmpty();
+                    assertThat(PendingDeletionTest.listPendingSegmentIds(cluster))
+                            .isEmpty();
                 });
     }
 

@@ -16,6 +16,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.ObjectArchive;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -124,6 +125,24 @@ class ErasureTest {
             erase(cluster, cluster.openContainer("b"), writer);
 
             assertThat(findKeysWith(cluster, indexText)).isEmpty();
+        });
+    }
+
+    /** The archive has the store of {@link #erasureLeavesNoAttributeKey} before its erasure. */
+    @Test
+    void erasureLeavesNoAttributeKeyThatFormat8Stored() {
+        runScenario(CONFIG, cluster -> {
+            cluster.getObjects().putAll(ObjectArchive.readObjects(8, "defects.txt"));
+            Container container = cluster.openContainer("new");
+            long segmentId = cluster.await(container.getSegmentInfo(NAME)).segmentId();
+
+            cluster.await(container.getRemovals().discardSegment(segmentId));
+            cluster.await(container.getRemovals().scrubObjects(3));
+
+            List<String> keys = findKeysWith(cluster, "phone123");
+            assertThat(keys).allMatch(key -> key.contains("/epoch/") || key.contains("/journal/"));
+            KnownBug.expectFailure(
+                    "bug-attribute-key-in-epoch-record", () -> assertThat(keys).isEmpty());
         });
     }
 

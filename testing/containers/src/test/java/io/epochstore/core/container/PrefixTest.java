@@ -21,7 +21,9 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.ObjectArchive;
 import io.epochstore.core.history.IdRenewal;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -174,6 +176,26 @@ class PrefixTest {
             assertThat(consumer.connect(container).receive())
                     .containsExactly("trucks/1: from 200", "trucks/1: 200 text");
             consumer.disconnect();
+        });
+    }
+
+    /** The copy in the archive starts at offset 200, and was created after the other segment. */
+    @Test
+    void resumedConsumerStartsACopyOfFormat8AtItsFirstByte() {
+        runScenario(cluster -> {
+            cluster.getObjects().putAll(ObjectArchive.readObjects(8, "defects.txt"));
+            Container container = cluster.openContainer("new");
+            var consumer = new Consumer(cluster, "trucks/");
+            consumer.discoveryMark =
+                    cluster.await(container.getSegmentInfo("customer-4711")).segmentId() + 1;
+
+            List<String> events = consumer.connect(container).receive();
+            consumer.disconnect();
+
+            assertThat(events).endsWith("trucks/1: 200 text");
+            KnownBug.expectFailure(
+                    "bug-false-truncation-of-copy",
+                    () -> assertThat(events).noneMatch(event -> event.contains("OFFSET_TRUNCATED")));
         });
     }
 
@@ -402,6 +424,33 @@ class PrefixTest {
         });
     }
 
+    @Test
+    void secondRestoreOfOneCopyRepeatsNoByte() {
+        runScenario(cluster -> {
+            Container original = cluster.openContainer("a");
+            createWithText(cluster, original, "t/1", "ab");
+            original.close();
+            Map<String, byte[]> copy = copyObjects(cluster);
+            var _ = startHistory(cluster, IdRenewal.ALL);
+            Container first = cluster.openContainer("first");
+            var consumer = new Consumer(cluster, "t/");
+            assertThat(consumer.connect(first).receive()).contains("t/1: 0 ab");
+            consumer.disconnect();
+            first.close();
+            restoreObjects(cluster, copy);
+            var _ = startHistory(cluster, IdRenewal.ALL);
+
+            List<String> events =
+                    consumer.connect(cluster.openContainer("second")).receive();
+            consumer.disconnect();
+
+            assertThat(events).contains("t/1: REMOVED 2 HISTORY_DIVERGED");
+            KnownBug.expectFailure(
+                    "bug-second-restore-repeats-prefix",
+                    () -> assertThat(events).doesNotContain("t/1: 0 ab"));
+        });
+    }
+
     /** The restore renews the ids of both deleted segments. Only the one that it revives has bytes that the consumer lacks. */
     @Test
     void restoreDoesNotReportTheDeliveredBytesOfADeletedSegment() {
@@ -521,6 +570,32 @@ class PrefixTest {
 
             assertThat(last.connect(owner).receive()).isEmpty();
         });
+    }
+
+    @Test
+    void prefixesOfManyBriefSessionsAreWatched() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container owner = cluster.openContainer("a");
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/table/");
+                    List<Consumer> consumers = new ArrayList<>();
+                    for (int index = 0; index < 1500; index++) {
+                        consumers.add(new Consumer(cluster, "t/" + index + "/").connect(owner));
+                    }
+                    Consumer last = consumers.getLast();
+                    assertThat(last.receive()).isEmpty();
+                    consumers.forEach(Consumer::disconnect);
+                    cluster.sleepMillis(1000);
+                    release.complete(null);
+                    cluster.sleepMillis(10_000);
+                    createAndCollect(cluster, owner, "other", "ab");
+
+                    assertThat(last.discoveryMark).isPositive();
+                    assertThat(last.connect(owner).receive()).isEmpty();
+                    last.disconnect();
+                });
     }
 
     /** An owner of format 10 or earlier has issued the mark. */
