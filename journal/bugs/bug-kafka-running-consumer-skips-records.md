@@ -17,4 +17,7 @@
   | With a gap | 10; 10 | 1,099,511,627,786 | 10 |
 
   It ends the skipping, but breaks the guarantee that offsets have no gap, and gives every client wrong counts and lags for as long as the earlier records are kept. A small gap needs the number of lost records, which was lost with them. It was not kept.
+- **A second case**, found by an independent model tester: librdkafka 2.14 validates its fetch position, and its seek to the returned offset discards the prefetched records. A consumer at 335 of 1,000 surviving records skipped about 660.
+  `OffsetForLeaderEpoch` names neither the group nor the application's position, and the only lower answer, the partition's start, would make every validating consumer repeat the whole partition.
+  The manual now says to stop those consumers. No test has this case, since the librdkafka that CI installs does not validate.
 - **Tests.** `KafkaRestoreTest.runningConsumerSkipsNoRecordAfterARestore`, whose last assertion is an expected failure; `KafkaDamageTest.runningConsumerSkipsNoRecordOfAPartitionThatStartsAgainEmpty`; `PartitionEpochsTest`.

@@ -10,6 +10,6 @@
   and gRPC measures the speed within its initial window, which needs no further memory. Beside nine slow uploads of 16 MiB, another slow one now passes only up to 4 to 7 MiB.
 - **Also rejected.** Leaving 17 MiB and half the size admits eight uploads instead of nine, and 25 on a saturated link then missed the bound of `largeRequestsOnASaturatedLinkWaitForMemory`.
 - **Open.** Uploads that turn slow after their speed test can take those 17 MiB. Only their eviction would free them, which the first rule did, and which failed honest clients whose link had become saturated.
-  By the code, so can Kafka requests, whose speed is not measured, and many slow uploads of under 768 KiB. Each waiting upload also keeps about 120 KiB of them. `FrameConnectionTest.uploadsThatTurnSlowAfterTheirSpeedTestDelayNoRequestOnAFastLink` is an expected failure.
+  By the code, so can many slow uploads of under 768 KiB. Each waiting upload also keeps about 120 KiB of them. `FrameConnectionTest.uploadsThatTurnSlowAfterTheirSpeedTestDelayNoRequestOnAFastLink` is an expected failure.
 - **Tests.** `FrameConnectionTest.slowUploadsThatFillTheBudgetDelayNoRequestOnAFastLink`, in simulated time. `ListenerMemoryTest.appendEvictsClientsThatStoppedWithinTheirRequests` now fills the budget with 36 requests instead of 40.
   `slowUploadsOfMixedSizesDelayNoRequestOnAFastLink` and `ListenerMemoryTest.slowUploadsThatFillTheBudgetDelayNoFastGrpcAppend` cover the second fix.

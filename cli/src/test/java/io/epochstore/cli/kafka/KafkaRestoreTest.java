@@ -30,6 +30,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -280,6 +281,33 @@ class KafkaRestoreTest {
                 runCommand("segment", "recover", "kafka-internal/groups/group", server);
             }
             assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partitions.getLast(), 2L));
+        }
+    }
+
+    @Test
+    void recoveredTopicHasItsOffsetsAfterCommitsToALaterTopicOfItsName(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            var clients =
+                    new KafkaClients(cluster.processes().getNodeAddresses().getFirst());
+            TopicPartition partition =
+                    clients.createTopic("deleted", 1, Map.of()).getFirst();
+            clients.produceRecords(List.of(partition), 5);
+            clients.commitOffset("group", partition, 3);
+            String segmentName =
+                    cluster.client().listSegments("kafka/").toList().getFirst().name();
+            try (Admin admin = clients.createAdmin()) {
+                admin.deleteTopics(List.of(partition.topic())).all().get();
+                admin.createTopics(List.of(new NewTopic(partition.topic(), 1, (short) 1)))
+                        .all()
+                        .get();
+                clients.commitOffset("group", partition, 0);
+                assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partition, 0L));
+                admin.deleteTopics(List.of(partition.topic())).all().get();
+            }
+
+            runCommand("segment", "recover", segmentName, "--server=" + clients.bootstrapServers());
+
+            assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partition, 3L));
         }
     }
 

@@ -19,7 +19,7 @@ class KafkaUpgradedOffsetTest {
     void groupReadsAReplacedPartitionFromItsStart() {
         var topic = new Topic("trucks", 1, Topic.State.ACTIVE, 1, TopicConfig.DEFAULT, 0, 2);
         var committed = new CommittedOffset(
-                new TopicPartition(topic.name(), 0), topic.getId(), 50, -1, "", 1000, Optional.empty());
+                new TopicPartition(topic.name(), 0), topic.getId(), 50, -1, "", 1000, Optional.empty(), List.of());
         var replaced = new PartitionEnds.End(
                 SegmentDescription.newBuilder().setSegmentId(8).build(), 100, List.of(new PartitionOrigin(8, 0, 2000)));
 

@@ -55,7 +55,7 @@ class StoredFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
     void readersDecodeTheGoldenBytes(int formatVersion) {
         var objects = new InMemoryObjectStore();
         objects.getObjects().putAll(ObjectArchive.readObjects(formatVersion, SampleObjects.GOLDEN_FILE));

@@ -158,6 +158,7 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                 .collect(Collectors.toMap(Topic::name, topic -> topic));
         Function<String, Topic> getTopic = name -> requireNonNull(topics.get(name));
         List<CommittedOffset> current = offsets.stream()
+                .map(offset -> offset.selectTopic(topics))
                 .filter(offset -> topics.containsKey(offset.partition().topic())
                         && offset.belongsTo(getTopic.apply(offset.partition().topic())))
                 .toList();

@@ -47,9 +47,6 @@ public final class GroupMonitor implements AutoCloseable {
     /** How long a group without members and offsets remains after its last request. */
     private static final Duration UNUSED_GROUP_RETENTION = Duration.ofMinutes(10);
 
-    /** An offset whose topic or record is removed remains for this time after its commit, so that it returns with a restored topic. */
-    private static final Duration OBSOLETE_OFFSET_RETENTION = Duration.ofDays(7);
-
     private static final int MAX_CONCURRENT_LOOKUPS = 128;
 
     private final GroupRegistry groups;
@@ -156,6 +153,7 @@ public final class GroupMonitor implements AutoCloseable {
                         .isPresent();
         Map<TopicPartition, PartitionEnds.End> ends = lookUpAll(
                 offsets.stream()
+                        .map(offset -> offset.selectTopic(topics))
                         .filter(isCurrent)
                         .map(CommittedOffset::partition)
                         .distinct()
@@ -172,8 +170,10 @@ public final class GroupMonitor implements AutoCloseable {
             entry.offsets().stream()
                     .collect(Collectors.groupingBy(offset -> offset.partition().topic()))
                     .forEach((name, topicOffsets) -> {
-                        List<CommittedOffset> current =
-                                topicOffsets.stream().filter(isCurrent).toList();
+                        List<CommittedOffset> current = topicOffsets.stream()
+                                .map(offset -> offset.selectTopic(topics))
+                                .filter(isCurrent)
+                                .toList();
                         Topic topic = topics.get(name);
                         if (topic == null) {
                             return;
@@ -240,15 +240,21 @@ public final class GroupMonitor implements AutoCloseable {
         }
     }
 
-    private void removeObsoleteOffsets(Group group, Topic entry, List<CommittedOffset> offsets) {
+    /** The removal of a topic's offsets also removes those that they have replaced, so it waits until all of them are obsolete. */
+    private void removeObsoleteOffsets(Group group, Topic entry, List<CommittedOffset> storedOffsets) {
         long oldestRetainedMillis = getOldestRetainedMillis();
-        List<GroupCoordinatorShard.DeletedTopic> deletedTopics = offsets.stream()
-                .filter(offset -> !entry.isActive() || Topic.getSerial(offset.topicId()) != entry.serial())
-                .collect(Collectors.toMap(CommittedOffset::topicId, CommittedOffset::commitTimeMillis, Math::max))
+        Predicate<CommittedOffset> isObsolete = offset -> offset.commitTimeMillis() < oldestRetainedMillis
+                && (!entry.isActive() || Topic.getSerial(offset.topicId()) != entry.serial());
+        List<GroupCoordinatorShard.DeletedTopic> deletedTopics = storedOffsets.stream()
+                .collect(Collectors.toMap(
+                        CommittedOffset::topicId,
+                        offset -> isObsolete.test(offset)
+                                && offset.replacedOffsets().stream().allMatch(isObsolete),
+                        Boolean::logicalAnd))
                 .entrySet()
                 .stream()
-                .filter(lastCommit -> lastCommit.getValue() < oldestRetainedMillis)
-                .map(lastCommit -> new GroupCoordinatorShard.DeletedTopic(lastCommit.getKey(), entry.name()))
+                .filter(Map.Entry::getValue)
+                .map(obsolete -> new GroupCoordinatorShard.DeletedTopic(obsolete.getKey(), entry.name()))
                 .toList();
         if (!deletedTopics.isEmpty()) {
             groups.getExecutor()
@@ -274,7 +280,7 @@ public final class GroupMonitor implements AutoCloseable {
     }
 
     private long getOldestRetainedMillis() {
-        return environment.clock().currentTimeMillis() - OBSOLETE_OFFSET_RETENTION.toMillis();
+        return environment.clock().currentTimeMillis() - CommittedOffset.OBSOLETE_OFFSET_RETENTION.toMillis();
     }
 
     /** Leaves out the keys whose lookups fail. The next round repeats them. */

@@ -3,6 +3,7 @@ package io.epochstore.kafka.group;
 import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionLineage;
 import io.epochstore.kafka.topic.LeaderEpochs;
+import io.epochstore.kafka.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,6 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
 public final class OffsetCommit {
     /** Only the first commit of a partition in each interval confirms the lineage, so frequent commits cause no further lookups. */
     private static final long CONFIRMATION_INTERVAL_MILLIS = 1000;
-
-    /** The first version of the record that has tagged fields. */
-    private static final short VALUE_VERSION = 4;
 
     private final boolean hasExactEpochs;
     private final List<Unconfirmed> unconfirmedOffsets = new ArrayList<>();
@@ -73,7 +71,7 @@ public final class OffsetCommit {
             CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result = shard.commitOffset(member, body);
             for (CoordinatorRecord record : result.records()) {
                 if (record.key() instanceof OffsetCommitKey key) {
-                    inheritLineage(
+                    inheritFromPredecessor(
                             group, key, (OffsetCommitValue) record.value().message());
                 }
             }
@@ -99,20 +97,42 @@ public final class OffsetCommit {
                             && current.lineage().equals(stored.lineage()))
                     .ifPresent(current -> records.add(CoordinatorRecord.record(
                             GroupRecords.createOffsetKey(group.getId(), stored.partition()),
-                            new ApiMessageAndVersion(current.encodeWithLineage(lineage), VALUE_VERSION))));
+                            new ApiMessageAndVersion(
+                                    current.encodeWithLineage(lineage), CommittedOffset.VALUE_VERSION))));
         });
         return group.execute(Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(records));
     }
 
-    private void inheritLineage(Group group, OffsetCommitKey key, OffsetCommitValue value) {
-        Optional<CommittedOffset> previous = group.findOffset(
-                        CommittedOffset.fromRecord(key, value).partition())
-                .filter(offset -> offset.topicId().equals(value.topicId()));
-        previous.flatMap(CommittedOffset::lineage).ifPresent(lineage -> CommittedOffset.addLineage(value, lineage));
-        if (previous.filter(offset -> offset.commitTimeMillis() / CONFIRMATION_INTERVAL_MILLIS
-                        == value.commitTimestamp() / CONFIRMATION_INTERVAL_MILLIS)
-                .isEmpty()) {
+    private void inheritFromPredecessor(Group group, OffsetCommitKey key, OffsetCommitValue value) {
+        CommittedOffset next = CommittedOffset.fromRecord(key, value);
+        long serial = Topic.getSerial(next.topicId());
+        Optional<CommittedOffset> stored = group.findOffset(next.partition()).map(offset -> offset.selectTopic(serial));
+        Optional<CommittedOffset> previous =
+                stored.filter(offset -> offset.topicId().equals(next.topicId()));
+        Optional<PartitionLineage> lostBranch = previous.flatMap(offset -> findLostBranch(offset, next));
+        lostBranch
+                .or(() -> previous.flatMap(CommittedOffset::lineage))
+                .ifPresent(lineage -> CommittedOffset.addLineage(value, lineage));
+        stored.ifPresent(offset -> CommittedOffset.addReplacedOffsets(
+                value, offset.listOffsetsOfOtherTopics(serial, next.commitTimeMillis())));
+        if (lostBranch.isPresent()
+                || previous.filter(offset -> offset.commitTimeMillis() / CONFIRMATION_INTERVAL_MILLIS
+                                == next.commitTimeMillis() / CONFIRMATION_INTERVAL_MILLIS)
+                        .isEmpty()) {
             unconfirmedOffsets.add(new Unconfirmed(CommittedOffset.fromRecord(key, value), hasExactEpochs));
         }
+    }
+
+    /**
+     * Returns the lineage that {@code next} has until its confirmation, if it is the first offset beyond the fork, or has an earlier leader
+     * epoch than {@code previous}. A consumer may have fetched the lost records before it committed a position among the surviving ones.
+     */
+    private static Optional<PartitionLineage> findLostBranch(CommittedOffset previous, CommittedOffset next) {
+        boolean hasEarlierEpoch = next.leaderEpoch() > LeaderEpochs.NONE && next.leaderEpoch() < previous.leaderEpoch();
+        return previous.lineage()
+                .flatMap(lineage -> lineage.findForkOffset().stream()
+                        .filter(fork -> next.offset() > fork && (previous.offset() <= fork || hasEarlierEpoch))
+                        .mapToObj(lineage::addLostBranch)
+                        .findFirst());
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +48,13 @@ public record PartitionLineage(ImmutableMap<Long, Long> firstOffsets) {
                         Math.min(maxOffset, firstOffsets.values().iterator().next()))
                 .putAll(firstOffsets)
                 .buildOrThrow());
+    }
+
+    /** Returns the offset from which the current id may have replaced lost records. Empty if this lineage already refers to those. */
+    public OptionalLong findForkOffset() {
+        return firstOffsets.size() > 1 && getSegmentId() != LOST_SEGMENT_ID
+                ? OptionalLong.of(firstOffsets.values().iterator().next())
+                : OptionalLong.empty();
     }
 
     public long getSegmentId() {

@@ -109,11 +109,11 @@ final class FrameAssembler {
 
     /**
      * A frame behind unconsumed ones takes only spare memory. Those are released without further input, but a failed reservation would count
-     * them as part of a deadlock, and the budget would evict paused connections.
+     * them as part of a deadlock, and the budget would evict paused connections. A frame is reserved before its speed is known.
      */
     private static boolean tryReserveFrame(RequestPrefix prefix, EvictingBudget.Account account) {
         return (prefix.api().isHandshake() || account.getChargedBytes() == 0)
-                ? account.tryReserve(prefix.sizeBytes())
+                ? account.tryReserveForSlowTransfer(prefix.sizeBytes())
                 : account.tryChargeSpare(prefix.sizeBytes());
     }
 

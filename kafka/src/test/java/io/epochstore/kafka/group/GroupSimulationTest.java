@@ -289,7 +289,8 @@ class GroupSimulationTest {
                 -1,
                 "",
                 timeMillis,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
         var end = new PartitionEnds.End(
                 SegmentDescription.getDefaultInstance(),
                 100,
@@ -322,6 +323,61 @@ class GroupSimulationTest {
                                 .getResumeOffset(TOPIC, createEnd(8, 200, second, first)))
                         .isEqualTo(expectedOffset);
             }
+        });
+    }
+
+    /** The restore has kept 50 records, and the partition has 150 by now. All commits are within one second. */
+    @ParameterizedTest
+    @CsvSource({"20, 0, 100, 0, 50", "20, 0, 100, 16777216, 100", "70, 16777216, 100, 0, 50", "20, 0, 50, 0, 50"})
+    void positionAmongLostRecordsIsLoweredAfterAValidCommit(
+            long validOffset, int validEpoch, long offset, int leaderEpoch, long expectedOffset) {
+        runScenario(1, (cluster, environment) -> {
+            PartitionEnds.End end = createEnd(8, 150, new PartitionOrigin(8, 50, 0), new PartitionOrigin(7, 0, 0));
+            Node node = cluster.takeOver();
+            commitWithLineage(
+                    node, environment, new OffsetCommit(/* hasExactEpochs= */ true), validOffset, validEpoch, end);
+
+            var commit = new OffsetCommit(/* hasExactEpochs= */ true);
+            environment.scheduler().await(node.startCommit(commit, GROUP, 1, offset, leaderEpoch));
+            assertThat(readFirstOffset(node, environment).getResumeOffset(TOPIC, end))
+                    .as("offset before the leader has answered")
+                    .isEqualTo(50);
+            storeLineages(node, environment, commit, end);
+
+            assertThat(readFirstOffset(cluster.takeOver(), environment).getResumeOffset(TOPIC, end))
+                    .isEqualTo(expectedOffset);
+        });
+    }
+
+    @Test
+    void offsetOfARecoveredTopicOutlastsThatOfItsDeletedSuccessor() {
+        runScenario(1, (cluster, environment) -> {
+            var successor =
+                    new Topic(TOPIC.name(), TOPIC.serial() + 1, Topic.State.ACTIVE, 1, TopicConfig.DEFAULT, 0, 2);
+            Node first = cluster.takeOver();
+            commitWithLineage(first, environment, 40, createEnd(0, 100));
+            first.commitOffset(GROUP, successor, 1);
+            first.commitOffset(GROUP, successor, 2);
+            first.container().close();
+            environment.scheduler().sleep(Duration.ofDays(8));
+            Node node = cluster.takeOver();
+            var metrics = new SimpleMeterRegistry();
+            var reader = new GroupMonitor.ClusterReader(
+                    () -> List.of(node.container()), (_, _) -> Optional.of(TOPIC), new FixedEnds(0, 100));
+            try (var monitor = new GroupMonitor(node.groups(), reader, metrics)) {
+                monitor.start();
+                environment.scheduler().sleep(Duration.ofMinutes(1));
+                assertThat(metrics.find("epochstore.kafka.group.lag").gauges())
+                        .singleElement()
+                        .satisfies(gauge -> assertThat(gauge.value()).isEqualTo(60));
+            }
+            CommittedOffset recovered = readFirstOffset(node, environment).selectTopic(TOPIC.serial());
+            assertThat(recovered.offset()).isEqualTo(40);
+            assertThat(recovered.lineage()).isPresent();
+
+            node.commitOffset(GROUP, 1, 41);
+            assertThat(readFirstOffset(node, environment).lineage()).isEqualTo(recovered.lineage());
+            assertThat(readFirstOffset(node, environment).replacedOffsets()).isEmpty();
         });
     }
 
@@ -440,7 +496,7 @@ class GroupSimulationTest {
     @Test
     void offsetWithoutLineageIsLoweredAfterARepair() {
         var committed = new CommittedOffset(
-                new TopicPartition(TOPIC.name(), 0), TOPIC.getId(), 100, -1, "", 1000, Optional.empty());
+                new TopicPartition(TOPIC.name(), 0), TOPIC.getId(), 100, -1, "", 1000, Optional.empty(), List.of());
         SegmentDescription.Builder segment = SegmentDescription.newBuilder();
         var suspended = new PartitionEnds.End(segment.setSuspended(true).build(), 50, List.of());
         var reopened = new PartitionEnds.End(
@@ -470,6 +526,10 @@ class GroupSimulationTest {
             PartitionEnds.End end) {
         environment.scheduler().sleep(Duration.ofSeconds(1));
         environment.scheduler().await(node.startCommit(commit, GROUP, 1, offset, leaderEpoch));
+        storeLineages(node, environment, commit, end);
+    }
+
+    private static void storeLineages(Node node, Environment environment, OffsetCommit commit, PartitionEnds.End end) {
         environment
                 .scheduler()
                 .await(node.groups()

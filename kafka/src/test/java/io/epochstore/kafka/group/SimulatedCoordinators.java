@@ -63,11 +63,16 @@ final class SimulatedCoordinators {
 
         CompletableFuture<?> startCommit(
                 OffsetCommit commit, String groupId, int partitionCount, long offset, int leaderEpoch) {
+            return startCommit(commit, groupId, TOPIC, partitionCount, offset, leaderEpoch);
+        }
+
+        private CompletableFuture<?> startCommit(
+                OffsetCommit commit, String groupId, Topic topic, int partitionCount, long offset, int leaderEpoch) {
             OffsetCommitRequestData request = new OffsetCommitRequestData()
                     .setGroupId(groupId)
                     .setTopics(List.of(new OffsetCommitRequestTopic()
-                            .setName(TOPIC.name())
-                            .setTopicId(TOPIC.getId())
+                            .setName(topic.name())
+                            .setTopicId(topic.getId())
                             .setPartitions(IntStream.range(0, partitionCount)
                                     .mapToObj(index -> new OffsetCommitRequestPartition()
                                             .setPartitionIndex(index)
@@ -79,6 +84,12 @@ final class SimulatedCoordinators {
 
         void commitOffset(String groupId, int partitionCount, long offset) {
             scheduler.await(startCommit(groupId, partitionCount, offset));
+        }
+
+        /** Commits {@code offset} in the first partition of {@code topic}. */
+        void commitOffset(String groupId, Topic topic, long offset) {
+            scheduler.await(startCommit(
+                    new OffsetCommit(/* hasExactEpochs= */ true), groupId, topic, 1, offset, LeaderEpochs.NONE));
         }
 
         /** Returns the offsets by partition. */

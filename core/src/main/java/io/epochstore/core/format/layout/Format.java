@@ -6,7 +6,7 @@ public final class Format {
      * The version in the epoch records that this build writes, and the highest that it reads. It covers every object of
      * the epoch, so an older build refuses a container before it seals anything.
      */
-    public static final int VERSION = 11;
+    public static final int VERSION = 12;
 
     /** The version in all other envelopes. It never rises, so that an owner of any version recognizes a seal. */
     public static final int FIRST_VERSION = 1;

@@ -35,7 +35,9 @@ class FixtureBucketTest {
         "10, 2, false",
         "10, 2, true",
         "11, 2, false",
-        "11, 2, true"
+        "11, 2, true",
+        "12, 2, false",
+        "12, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {

@@ -36,7 +36,7 @@ class ImportFixtureTest {
             ImmutableLongArray.of(WriterRow.computeFingerprint(4, -3)));
 
     @ParameterizedTest
-    @ValueSource(ints = {9, 10, 11})
+    @ValueSource(ints = {9, 10, 11, 12})
     void storedImportsContinue(int formatVersion) {
         runScenario(UndoTest.CONFIG, cluster -> {
             cluster.getObjects().putAll(ObjectArchive.readObjects(formatVersion, FILE_NAME));

@@ -44,7 +44,7 @@ class PlacedFixtureTest {
                     .toList());
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10, 11})
+    @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
     void storedBucketsAreReadCompactedAndExpired(int formatVersion) {
         runScenario(cluster -> {
             cluster.useBuckets(2, 3);

@@ -35,7 +35,7 @@ class ProtectionFixtureTest {
     private static final List<String> PREFIXES = List.of("tables/", "log/");
 
     @ParameterizedTest
-    @ValueSource(ints = {8, 9, 10, 11})
+    @ValueSource(ints = {8, 9, 10, 11, 12})
     void storedRulesApplyAndGracePeriodsEnd(int formatVersion) {
         runScenario(UndoTest.CONFIG, cluster -> {
             cluster.useBuckets(1, 3);

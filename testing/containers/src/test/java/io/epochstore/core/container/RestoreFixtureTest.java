@@ -48,7 +48,7 @@ class RestoreFixtureTest {
             Attribute.NEVER_EXPIRES);
 
     @ParameterizedTest
-    @ValueSource(ints = {10, 11})
+    @ValueSource(ints = {10, 11, 12})
     void storedRestoreKeepsItsRecords(int formatVersion) {
         runScenario(cluster -> {
             cluster.getObjects().putAll(ObjectArchive.readObjects(formatVersion, FILE_NAME));

@@ -1,0 +1,10 @@
+# A stale commit was not lowered if a valid one preceded it
+
+- **Found by** an independent model tester, as a gap in [the fix of stale commits](bug-kafka-stale-commit-skips-records.md).
+- **Symptom.** A restore kept 100 of 300 records. A librdkafka consumer was at 20, and went on committing the records that it had fetched, up to 251. After its restart, it skipped 151 new records.
+- **Cause.** The first commit got the restored partition's lineage, and every later one inherited it. A commit whose lineage names the current segment is not compared with the partition's end.
+- **Fix.** The first commit beyond the fork, and one with an earlier leader epoch than its predecessor, is stored as a position among the lost records. The existing confirmation then corrects that before the response.
+- **Rejected.** Reading the end for every commit to a restored partition costs a lookup each second for good, and misses the last commit of a second. Only confirming that commit would miss it whenever the leader does not answer.
+- **Cost.** If the leader does not answer that confirmation, the group can repeat the records after the fork, until its next confirmed commit.
+- **Limit.** A partition that the restore has left empty has no fork in its lineage until its first append. A consumer that commits 0 in that time, and then a lost position, is not covered.
+- **Test.** `GroupSimulationTest.positionAmongLostRecordsIsLoweredAfterAValidCommit`.
