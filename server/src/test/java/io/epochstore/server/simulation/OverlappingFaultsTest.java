@@ -14,11 +14,11 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** An owner is paused, ZooKeeper loses its data, and the first attempts of a few of its container's journal PUTs hang. All other requests succeed. */
+/** An owner is paused, ZooKeeper loses its data, and the first attempts of a few PUTs of journal and epoch records hang. All other requests succeed. */
 class OverlappingFaultsTest {
     private static final Duration MAX_CALL_LATENCY = Duration.ofSeconds(30);
     private static final int MIN_NODE_COUNT = 3;
-    private static final int HANGING_PUT_COUNT = 6;
+    private static final int HANGING_PUT_COUNT = 7;
 
     /** The most attempts that a request of a takeover has in flight. */
     private static final int MAX_COPY_COUNT = 4;
@@ -51,7 +51,8 @@ class OverlappingFaultsTest {
                     cluster.getStore().setFaultInjector(request -> {
                         boolean hangs = request.operation() == StoreRequest.Operation.CREATE
                                 && request.key().startsWith(containerPrefix)
-                                && request.key().contains("/journal/")
+                                && (request.key().contains("/journal/")
+                                        || request.key().contains("/epoch/"))
                                 && (attempts.contains(request)
                                         || attempts.elementSet().size() < HANGING_PUT_COUNT)
                                 && attempts.add(request, 1) < hangingAttemptCount;
