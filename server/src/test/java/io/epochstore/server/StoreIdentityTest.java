@@ -536,6 +536,44 @@ class StoreIdentityTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoAddedBucketsDecideAStartWithEmptyZooKeeperWhileAnotherAnswersNoListing(boolean isSnapshot)
+            throws IOException {
+        cluster.getNode("node-0").drainAndClose();
+        cluster.addThreeLogBuckets();
+        var listingsReleased = new AtomicReference<>(CompletableFuture.completedFuture(true));
+        cluster.addChunkBucket(new ForwardingObjectStore(new InMemoryObjectStore()) {
+            @Override
+            public String getName() {
+                return "chunk";
+            }
+
+            @Override
+            public ListPage list(String prefix, @Nullable String cursor) {
+                if (prefix.startsWith("generation")) {
+                    requireNonNull(listingsReleased.get()).join();
+                }
+                return super.list(prefix, cursor);
+            }
+        });
+        cluster.startNode("node-0");
+        appendText("node-0", "B");
+        ObjectStore snapshot = replicateBucket("");
+        awaitLaterGeneration(snapshot);
+        cluster.getNode("node-0").close();
+        var release = new CompletableFuture<Boolean>();
+        listingsReleased.set(release);
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", isSnapshot ? snapshot : cluster.getStore(), ensemble);
+
+            assertThat(awaitAdmissionOrConflict("other")).isEqualTo(!isSnapshot);
+            cluster.getNode("other").close();
+        } finally {
+            release.complete(true);
+        }
+    }
+
     @Test
     void nodeReplacesASilentMemberWhileAnAddedBucketIsUnreachable() throws Exception {
         var bucket = new RestorableBucket(new InMemoryObjectStore());

@@ -5,19 +5,26 @@ import io.epochstore.core.format.layout.GenerationRecords;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a snapshot of the first format bucket from its original, without ZooKeeper. The controller raises a counter in that bucket, and
  * then in each added bucket. An added bucket with a higher counter has therefore been used by a later state of the store. Methods block.
  */
 final class GenerationCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(GenerationCheck.class);
     private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(4);
+
+    /** Every added bucket receives each generation, so one of two has the latest even if the other was down. */
+    private static final int SUFFICIENT_LISTING_COUNT = 2;
 
     private final IdentityContext context;
 
@@ -107,10 +114,12 @@ final class GenerationCheck {
                         .toList(),
                 index -> context.getScheduler().fork("read-generation", () -> listAddedRecords(index)));
         var allListings = CompletableFuture.allOf(listings.values().toArray(CompletableFuture<?>[]::new));
-        if (awaitsSlowListings) {
-            context.getScheduler().awaitCompletion(allListings);
-        } else {
-            var _ = context.getScheduler().awaitCompletion(allListings, LISTING_TIMEOUT);
+        while (!context.getScheduler().awaitCompletion(allListings, LISTING_TIMEOUT)
+                && awaitsSlowListings
+                && countSuccesses(listings.values()) < SUFFICIENT_LISTING_COUNT) {
+            LOG.warn(
+                    "The verification of the store waits for listings of the added buckets {}",
+                    Maps.filterValues(listings, listing -> !listing.isDone()).keySet());
         }
         Map<Integer, Integer> generations = new HashMap<>();
         listings.forEach((index, listing) -> {
@@ -119,6 +128,12 @@ final class GenerationCheck {
             }
         });
         return generations;
+    }
+
+    private static long countSuccesses(Collection<? extends Future<?>> futures) {
+        return futures.stream()
+                .filter(future -> future.state() == Future.State.SUCCESS)
+                .count();
     }
 
     private List<Integer> listAddedBuckets() {
