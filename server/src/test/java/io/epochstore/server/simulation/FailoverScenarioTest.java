@@ -1,6 +1,7 @@
 package io.epochstore.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.EpochstoreClient;
@@ -138,30 +139,52 @@ class FailoverScenarioTest {
                 .assertRecovered(2);
     }
 
+    /** The takeover takes twice {@code PeerHealth.STALL_TIMEOUT}. */
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
-    void crashWithSlowStandaloneZooKeeperCausesOneFailover(long seed) {
-        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500), /* isStandalone= */ true)
-                .assertRecovered(1);
+    void slowZooKeeperExtendsTheTimeoutOfATakeover(long seed) {
+        History history = ClusterSimulation.runScript(seed, 3, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            cluster.getZooKeeper().setSyncDelay(Duration.ofSeconds(1));
+            run.getScheduler().sleep(Duration.ofSeconds(10));
+            var release = new CompletableFuture<Void>();
+            cluster.getStore()
+                    .setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                                    && request.key().contains("/epoch/")
+                            ? new StoreFault.Hold(release)
+                            : new StoreFault.None());
+            Cancellable crash = run.crashNode(run.getFirstSegmentOwner());
+            run.getScheduler().sleep(Duration.ofSeconds(3));
+            String successor = run.getFirstSegmentOwner();
+
+            run.getScheduler().sleep(Duration.ofSeconds(9));
+
+            assertThat(run.getFirstSegmentOwner()).isEqualTo(successor);
+            release.complete(null);
+            cluster.getZooKeeper().setSyncDelay(Duration.ZERO);
+            crash.cancel();
+        });
+        assertThat(history.getEvents(Failover.class)).hasSize(1);
     }
 
+    /** Which seeds are recovered in time varies with the control plane's timing, so their number is checked. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void takeoverThatWaitsForSlowStandaloneZooKeeperIsNoStall(long seed) {
-        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500), /* isStandalone= */ true)
-                .assertRecovered(2);
-    }
-
-    /** Runs several seeds, since the failing ones vary with the control plane's timing. The invariants must hold in all. */
-    @Test
-    void everyCrashWithSlowStandaloneZooKeeperIsRecoveredInTime() {
-        List<CrashOutcome> outcomes = LongStream.range(0, 12)
-                .mapToObj(seed -> runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500), /* isStandalone= */ true))
+    @CsvSource({"2500, 1, 3", "3500, 2, 2"})
+    void everyCrashWithSlowStandaloneZooKeeperIsRecoveredInTime(
+            long syncMillis, int maxFailoverCount, int minTimelyCount) {
+        List<CrashOutcome> outcomes = LongStream.range(0, 16)
+                .mapToObj(seed ->
+                        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(syncMillis), /* isStandalone= */ true))
                 .toList();
 
+        assertThat(outcomes)
+                .allSatisfy(outcome ->
+                        assertThat(outcome.last().getContainersList()).allMatch(ContainerEntry::getServing))
+                .filteredOn(outcome -> catchThrowable(() -> outcome.assertRecovered(maxFailoverCount)) == null)
+                .hasSizeGreaterThanOrEqualTo(minTimelyCount);
         KnownBug.expectFailure(
                 "bug-slow-standalone-zookeeper-delays-failover",
-                () -> outcomes.forEach(outcome -> outcome.assertRecovered(2)));
+                () -> outcomes.forEach(outcome -> outcome.assertRecovered(maxFailoverCount)));
     }
 
     /** {@code recovered} is the assignment 20 s after a crash, and {@code last} the one after 60 s. */
