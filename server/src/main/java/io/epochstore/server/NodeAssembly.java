@@ -188,6 +188,7 @@ public final class NodeAssembly {
                 platform.agentEnvironment());
         routingTable.addListener(routingService::publishUpdate);
         host.addStateListener(agent::requestHeartbeat);
+        identity.setVerifiedJoinListener(agent::recordVerifiedJoin);
     }
 
     BlockCache getBlockCache() {

@@ -117,6 +117,12 @@ final class Controller {
         registrations = ImmutableMap.copyOf(view.registrations());
     }
 
+    /** Records that a starting node passed its verification at {@code verifiedNanos}, and so will register soon. Idempotent. */
+    void observeVerifiedJoin(long verifiedNanos) {
+        joinQuietPeriod.extendDeadline(JOIN_QUIET_PERIOD, verifiedNanos);
+        registrationQuietPeriod.extendDeadline(JOIN_QUIET_PERIOD, verifiedNanos);
+    }
+
     /** Lets a successor of the controller continue its wait in a cold start. */
     private void observeJoins(Observation cluster) {
         if (cluster.getController() != self

@@ -63,6 +63,8 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     private volatile Optional<String> conflict = Optional.empty();
 
+    private volatile Runnable verifiedJoinListener = () -> {};
+
     /** Whether this node waits for another ensemble to release the store. */
     private volatile boolean isStoreRefused;
 
@@ -156,11 +158,18 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     /** Answers the request of a joining node. */
     public CompletableFuture<VerifyJoinResponse> verifyJoin(VerifyJoinRequest request) {
-        return tasks.fork(
-                "verify-join",
-                () -> VerifyJoinResponse.newBuilder()
-                        .setResult(joinCheck.verifyJoin(request))
-                        .build());
+        return tasks.fork("verify-join", () -> {
+            VerifyJoinResponse.Result result = joinCheck.verifyJoin(request);
+            if (result == VerifyJoinResponse.Result.PRESENT) {
+                verifiedJoinListener.run();
+            }
+            return VerifyJoinResponse.newBuilder().setResult(result).build();
+        });
+    }
+
+    /** Runs {@code listener}, which must not block, each time that this node has verified a joining node. */
+    public void setVerifiedJoinListener(Runnable listener) {
+        verifiedJoinListener = listener;
     }
 
     /** Accepts the present content of this node's store as a copy, from which each container starts a history. Blocks. */

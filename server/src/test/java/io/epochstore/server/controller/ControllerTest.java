@@ -44,6 +44,24 @@ class ControllerTest extends ControllerFixture {
     }
 
     @Test
+    void coldStartWaitsForAVerifiedNodeThatHasNotRegistered() {
+        controller = new Controller(1);
+        assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
+        registrations.keySet().retainAll(List.of(1L));
+        runForSeconds(1);
+        runStep();
+
+        controller.observeVerifiedJoin(nowNanos);
+        runForSeconds(1);
+        runStep();
+        assertThat(countContainers(1)).isZero();
+
+        registerMember(2, "node-2");
+        runForSeconds(3);
+        assertThat(List.of(1L, 2L)).allMatch(member -> countContainers(member) == 6);
+    }
+
+    @Test
     void coldStartAfterACrashEndsAsSoonAsTheLastKnownNodeIsLive() {
         controller = new Controller(11);
         registrations.clear();
