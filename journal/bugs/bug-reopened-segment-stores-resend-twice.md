@@ -5,7 +5,7 @@
 - **Cause.** The lost table chunk had the writer's row, and the pack that has its bytes survives. No other object has the sequence once the log is collected.
 - **Fix.** A repair marks a writer as unproved if a lost object may have had a later sequence, and a chunk has bytes after its last known append that no surviving row accounts for.
   `OpenWriter` and new appends then fail with `DATA_CORRUPTED`. Writers of a segment to which the lost checkpoint appended nothing resume as before. Kafka's writer is exempt, since it resumes from the content.
-- **Open.** A writer of which no row and no log operation survives looks like a new one, and starts at 0. A copy of the segment does not inherit the mark.
+- **Open.** A writer of which no row and no log operation survives looks like a new one, and starts at 0.
 
 | Option | Obstacle |
 |---|---|

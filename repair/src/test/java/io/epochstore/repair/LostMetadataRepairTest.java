@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
@@ -29,6 +31,8 @@ import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -250,6 +254,32 @@ class LostMetadataRepairTest {
             assertThat(cluster.openWriter(fixture.owner.container().withScope(NameScope.KAFKA), writer.key)
                             .lastSequence())
                     .isEqualTo(1);
+        });
+    }
+
+    @Test
+    void copyRefusesAnUnprovedWriterOfItsOriginal() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            long segmentId = loseCheckpointAndReopen(fixture, () -> fixture.appendText("bbb"), "aaabbb");
+            Container owner = fixture.owner.container();
+            long token = 7;
+            long copyId = cluster.await(owner.getImports()
+                            .beginImport("copy", 6, token, /* exclusive= */ true, OptionalLong.empty()))
+                    .segmentId();
+            var writers = cluster.await(owner.getRemovals().exportWriters(segmentId, 6, Optional.empty()));
+            cluster.await(owner.getImports().importMetadata(copyId, token, SegmentImports.Metadata.ofWriters(writers)));
+            cluster.await(owner.getImports().finishImport(copyId, token, /* seal= */ false, RetentionPolicy.KEEP_ALL));
+            var key = new WriterKey(copyId, fixture.writer.key.writerId());
+
+            assertThatThrownBy(() -> cluster.openWriter(owner, key))
+                    .hasMessageContaining("could not prove that sequence 1 is the last");
+
+            // A copy of the copy gets its writers from the rows.
+            cluster.await(owner.checkpointNow());
+            assertThat(cluster.await(owner.getRemovals().exportWriters(copyId, 6, Optional.empty())))
+                    .singleElement()
+                    .matches(WriterProgress::isSequenceUnproved);
         });
     }
 

@@ -49,7 +49,7 @@ public final class WriterExport {
         return new WriterProgress(
                 row.writerId(),
                 row.lastSequence(),
-                row.digest(),
+                row.isSequenceUnproved() ? WriterProgress.UNPROVED_DIGEST : row.digest(),
                 offsets.subArray(offsets.length() - row.recentFingerprints().length(), offsets.length()),
                 row.recentFingerprints());
     }

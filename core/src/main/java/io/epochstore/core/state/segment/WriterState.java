@@ -74,6 +74,7 @@ public final class WriterState {
     void replay(LogOperation.WriterOperation operation) {
         if (!(operation instanceof LogOperation.SetMismatch)) {
             mismatchBits = BigInteger.ZERO;
+            isSequenceUnproved = false;
             isSequenceReplayed = true;
         }
         switch (operation) {
@@ -90,7 +91,9 @@ public final class WriterState {
         generation = imported.generation();
         openToken = OptionalLong.of(0);
         lastSequence = imported.progress().lastSequence();
-        storedDigest = imported.progress().digest();
+        isSequenceUnproved = imported.progress().isSequenceUnproved();
+        storedDigest =
+                isSequenceUnproved ? AppendDigest.EMPTY : imported.progress().digest();
         firstRetryableSequence = imported.progress().getFirstRetryableSequence();
     }
 
