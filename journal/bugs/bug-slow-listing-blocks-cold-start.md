@@ -1,4 +1,4 @@
-# With an empty ZooKeeper, one bucket with slow listings kept a cluster from starting
+# With an empty ZooKeeper, one bucket with slow listings keeps a cluster from starting (partly fixed)
 
 - **Found by** an independent model tester on real processes. It was a regression of [the wait for slow listings](bug-peer-witness-reduced-availability.md).
 - **Symptom.** After a crash and the loss of ZooKeeper's data, one of three log buckets was 50 times slower, or answered no listing. The first append took over 75 s, against 16 s without that fault, and 24 to 32 s with the bucket down.
@@ -8,3 +8,9 @@
 - **Cost.** A snapshot passes if both buckets that answer were down ever since it was taken, and only the slow one shows it.
 - **Remains.** With one or two added buckets, the start still waits for a slow one. Omitting it [served an outdated snapshot](bug-peer-witness-reduced-availability.md).
 - **Test.** `StoreIdentityTest.twoAddedBucketsDecideAStartWithEmptyZooKeeperWhileAnotherAnswersNoListing`, with the original and with a snapshot.
+
+## Open: the listing of epochs
+
+With listings that get no response, the node now joins after 15 s, but no container opens. A thread dump shows each in `EpochListing`, which precedes a takeover without a committed position, and omits
+a log bucket only once that counts as unreachable. This wait is older than the regression. It keeps an owner from [replaying a discarded log](bug-restore-replays-discarded-log.md), so no change was attempted without its model.
+`EpochListingTest` is expected to fail.
