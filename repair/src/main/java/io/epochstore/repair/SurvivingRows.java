@@ -257,9 +257,12 @@ final class SurvivingRows {
 
     /** Makes an erasure find {@code row} if it may be a copy: it reads the origins of the unfinished imports and of the segments with a later policy. */
     private SegmentRow markPossibleCopy(SegmentRow row) {
-        boolean isRowLost = row.creationToken() == 0
-                && tables.findLossCause(Table.SEGMENTS.encodeKey(row.segmentId()))
-                        .isPresent();
+        // The rows of an adopted segment were lost before an earlier repair, whose tables are intact.
+        boolean isAdopted = isAdopted(row.segmentId());
+        boolean isRowLost = isAdopted
+                || (row.creationToken() == 0
+                        && tables.findLossCause(Table.SEGMENTS.encodeKey(row.segmentId()))
+                                .isPresent());
         // The token of an import is the second half of a UUID, which starts with the bits 10.
         boolean mayBeCopy = isRowLost
                 || (row.creationToken() >>> 62 == 2
@@ -267,8 +270,9 @@ final class SurvivingRows {
         if (!mayBeCopy || row.name().startsWith(NameScope.SUBSTITUTE_PREFIX)) {
             return row;
         }
-        if (tables.findLossCause(Table.ATTRIBUTES.encodeKey(row.segmentId(), ORIGIN_RANGE.namespace()))
-                .isPresent()) {
+        if (isAdopted
+                || tables.findLossCause(Table.ATTRIBUTES.encodeKey(row.segmentId(), ORIGIN_RANGE.namespace()))
+                        .isPresent()) {
             output.getAttributes().putAttribute(row.segmentId(), LOST_ORIGIN);
         }
         return isRowLost

@@ -21,6 +21,7 @@ import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.repair.fsck.FsckReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -270,6 +271,34 @@ class RecoverableBytesRepairTest {
             assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 0, 3)))
                     .asString()
                     .isEqualTo("aaa");
+        });
+    }
+
+    /** An erasure reads the origins of the segments with a later retention version, and names those with a lost one. */
+    @Test
+    void segmentThatIsAdoptedUnderItsNameHasALostOrigin() {
+        RepairCluster.runScenario(1, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            Container first = fixture.owner.container();
+            fixture.appendText("aaa");
+            cluster.await(first.checkpointNow());
+            Map<String, byte[]> obsoleteTables =
+                    Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.contains("/table/")));
+            cluster.await(first.getRemovals().scrubObjects(1));
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            cluster.getObjects().putAll(obsoleteTables);
+            assertThat(fixture.repairOnce().lostAndFound()).isNotEmpty();
+
+            fixture.adoptAll();
+            fixture.commitDecision(new Decision.Resolve(_ -> true, Decision.Action.SEAL, /* keepsRetention= */ true));
+
+            Container repaired = fixture.owner.container();
+            assertThat(cluster.await(repaired.getSegmentInfo("truck")).retentionVersion())
+                    .isGreaterThan(SegmentRow.FIRST_RETENTION_VERSION);
+            assertThat(cluster.await(repaired.getRemovals().exportAttributes(fixture.segmentId, 3, Optional.empty())))
+                    .extracting(Attribute::key)
+                    .containsExactly(new AttributeKey(-4, 0));
         });
     }
 
