@@ -3,6 +3,7 @@
 - **Found by** an independent model tester, as a gap in [the fix of slow uploads](bug-slow-uploads-delay-large-appends.md).
 - **Symptom.** Beside 30 connections that sent requests of 8 MB at 320 kB/s, a native append of 12 MB timed out, and a Kafka record of 900 kB took 13.5 s.
 - **Cause.** A Kafka frame reserved its size without leaving the room that the other transports leave for fast requests.
-- **Fix.** It reserves as a slow transfer.
-- **Limit.** The speed of a Kafka frame is not measured, so one of several MB on a fast link still waits among the slow ones.
+- **Fix.** It reserves as a slow transfer. One of 2 MiB or more that does not fit is read for up to 300 ms, and may use that room if 512 KiB arrive.
+- **Wrong guess.** The slow reservation alone seemed enough. The tester's script then acknowledged the native append after 3.5 s, but no fast Kafka request of 7 or 15 MB within 60 s; those had taken 12 to 48 s.
+- **Limit.** A slow producer whose bytes have accumulated in the socket's buffer, while its connection was paused for another reason, passes that test.
 - **Test.** `FrameAssemblerTest`.

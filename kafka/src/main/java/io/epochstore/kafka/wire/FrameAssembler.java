@@ -5,6 +5,7 @@ import io.epochstore.server.memory.EvictingBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Function;
@@ -15,6 +16,14 @@ import org.jspecify.annotations.Nullable;
  * connection's event loop.
  */
 final class FrameAssembler {
+    /** A frame is fast if this much of it arrives within {@link #SPEED_TEST_DURATION}. It may then use the room that slow ones leave. */
+    private static final int SPEED_TEST_BYTES = 512 << 10;
+
+    private static final Duration SPEED_TEST_DURATION = Duration.ofMillis(300);
+
+    /** The test of a smaller frame would retain a large part of what its reservation needs. */
+    private static final int MIN_SPEED_TESTED_FRAME_BYTES = 4 * SPEED_TEST_BYTES;
+
     /** A request whose buffer is complete. */
     record Frame(RequestPrefix prefix, ByteBuf bytes, ChargedMemory memory) {}
 
@@ -23,6 +32,9 @@ final class FrameAssembler {
     private final ByteBuffer prefixBytes = ByteBuffer.allocate(RequestPrefix.PREFIX_BYTES);
     private @Nullable Frame partialFrame;
     private boolean awaitingMemory;
+    private @Nullable Long speedTestStartNanos;
+    private boolean isSpeedTestRunning;
+    private boolean isFast;
 
     /** {@code selectMemory} may throw to refuse a request. */
     FrameAssembler(Function<RequestPrefix, ChargedMemory> selectMemory) {
@@ -52,6 +64,11 @@ final class FrameAssembler {
     /** Returns whether the latest {@link #pollFrame} found no room in the budget. */
     boolean isAwaitingMemory() {
         return awaitingMemory;
+    }
+
+    /** Returns whether further input may prove that the frame which awaits memory is fast. */
+    boolean isSpeedTestRunning() {
+        return isSpeedTestRunning;
     }
 
     /** Returns the next frame, which the caller releases to its memory, or null if it needs more input or memory. */
@@ -104,17 +121,37 @@ final class FrameAssembler {
         ByteBuf bytes = memory.allocator().directBuffer(prefix.sizeBytes(), prefix.sizeBytes());
         bytes.writeBytes(prefixBytes.position(Integer.BYTES));
         prefixBytes.clear();
+        speedTestStartNanos = null;
+        isFast = false;
         return new Frame(prefix, bytes, memory);
     }
 
     /**
      * A frame behind unconsumed ones takes only spare memory. Those are released without further input, but a failed reservation would count
-     * them as part of a deadlock, and the budget would evict paused connections. A frame is reserved before its speed is known.
+     * them as part of a deadlock, and the budget would evict paused connections.
      */
-    private static boolean tryReserveFrame(RequestPrefix prefix, EvictingBudget.Account account) {
-        return (prefix.api().isHandshake() || account.getChargedBytes() == 0)
-                ? account.tryReserveForSlowTransfer(prefix.sizeBytes())
-                : account.tryChargeSpare(prefix.sizeBytes());
+    private boolean tryReserveFrame(RequestPrefix prefix, EvictingBudget.Account account) {
+        isSpeedTestRunning = false;
+        if (!prefix.api().isHandshake() && account.getChargedBytes() > 0) {
+            return account.tryChargeSpare(prefix.sizeBytes());
+        }
+        if (!isFast && account.tryReserveForSlowTransfer(prefix.sizeBytes())) {
+            return true;
+        }
+        if (!isFast && prefix.sizeBytes() >= MIN_SPEED_TESTED_FRAME_BYTES) {
+            updateSpeedTest(account.getStallClockNanos());
+        }
+        return isFast && account.tryReserve(prefix.sizeBytes());
+    }
+
+    private void updateSpeedTest(long nowNanos) {
+        if (speedTestStartNanos == null) {
+            speedTestStartNanos = nowNanos;
+        }
+        if (nowNanos - speedTestStartNanos <= SPEED_TEST_DURATION.toNanos()) {
+            isFast = input.stream().mapToLong(ByteBuf::readableBytes).sum() >= SPEED_TEST_BYTES;
+            isSpeedTestRunning = !isFast;
+        }
     }
 
     /** Releases the consumed buffers first. */

@@ -189,7 +189,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 return;
             }
             chargeRetainedInput(assembler.compactInput(channel.alloc()));
-            setPaused(!readsMore);
+            setPaused(!readsMore && !(needsInput && assembler.isSpeedTestRunning() && tryChargeLookahead()));
             if (needsInput && assembler.isAwaitingMemory()) {
                 scheduleRetry();
             }
@@ -233,6 +233,14 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             };
             var _ = channel.eventLoop().schedule(retry, RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** Charges the next read in advance, so that its retention cannot close the connection. */
+    private boolean tryChargeLookahead() {
+        boolean isCharged =
+                inputMemory.account().tryChargeWithoutEviction(LOOKAHEAD_BYTES, /* leavesHeadroom= */ false);
+        chargedInputBytes += isCharged ? LOOKAHEAD_BYTES : 0;
+        return isCharged;
     }
 
     private void chargeRetainedInput(long bytes) {

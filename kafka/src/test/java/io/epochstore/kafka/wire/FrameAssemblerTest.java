@@ -12,33 +12,61 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FrameAssemblerTest {
-    private final EvictingBudget budget =
-            new EvictingBudget("requests", MemoryBudget.createStandalone(192 << 20), Duration.ofSeconds(1), () -> 0);
+    private long nowNanos;
+    private final EvictingBudget budget = new EvictingBudget(
+            "requests", MemoryBudget.createStandalone(192 << 20), Duration.ofSeconds(1), () -> nowNanos);
+    private final List<FrameAssembler> assemblers = new ArrayList<>();
+
+    @BeforeEach
+    void fillBudgetWithIncompleteFrames() {
+        do {
+            startFrame(8_000_000);
+        } while (!assemblers.getLast().isAwaitingMemory());
+        assertThat(assemblers).hasSizeGreaterThan(15);
+    }
+
+    @AfterEach
+    void closeAssemblers() {
+        assemblers.forEach(FrameAssembler::close);
+    }
 
     @Test
     void incompleteFramesLeaveRoomForAFastAppendOfTheLargestSize() {
-        List<FrameAssembler> assemblers = new ArrayList<>();
-        do {
-            var memory = new ChargedMemory(ByteBufAllocator.DEFAULT, openAccount());
-            assemblers.add(new FrameAssembler(_ -> memory));
-            assemblers
-                    .getLast()
-                    .addInput(Unpooled.buffer()
-                            .writeInt(8_000_000)
-                            .writeShort(ApiKeys.PRODUCE.id)
-                            .writeShort(9)
-                            .writeInt(0));
-            assertThat(assemblers.getLast().pollFrame()).isNull();
-        } while (!assemblers.getLast().isAwaitingMemory());
+        assertThat(openAccount().tryReserve(ProtocolLimits.MAX_MESSAGE_BYTES)).isTrue();
+    }
 
-        boolean isReserved = openAccount().tryReserve(ProtocolLimits.MAX_MESSAGE_BYTES);
-        assemblers.forEach(FrameAssembler::close);
+    @ParameterizedTest
+    @CsvSource({"300, false", "301, true"})
+    void onlyAFastFrameUsesThatRoom(long delayMillis, boolean isExpectedToWait) {
+        startFrame(15_000_000);
+        FrameAssembler assembler = assemblers.getLast();
+        assertThat(assembler.isSpeedTestRunning()).isTrue();
 
-        assertThat(isReserved).isTrue();
-        assertThat(assemblers).hasSizeGreaterThan(15);
+        nowNanos += Duration.ofMillis(delayMillis).toNanos();
+        assembler.addInput(Unpooled.buffer().writeZero(512 << 10));
+
+        assertThat(assembler.pollFrame()).isNull();
+        assertThat(assembler.isAwaitingMemory()).isEqualTo(isExpectedToWait);
+        assertThat(assembler.isSpeedTestRunning()).isFalse();
+    }
+
+    private void startFrame(int sizeBytes) {
+        var memory = new ChargedMemory(ByteBufAllocator.DEFAULT, openAccount());
+        var assembler = new FrameAssembler(_ -> memory);
+        assemblers.add(assembler);
+        assembler.addInput(Unpooled.buffer()
+                .writeInt(sizeBytes)
+                .writeShort(ApiKeys.PRODUCE.id)
+                .writeShort(9)
+                .writeInt(0));
+        assertThat(assembler.pollFrame()).isNull();
     }
 
     private EvictingBudget.Account openAccount() {
