@@ -22,6 +22,19 @@ Only that option was built.
 
 A batch without a resend has one more future. A resend waits for the read of its original, of which a batch has 64 in flight.
 
+These are the seconds for one request of correct resends of 1,000 bytes by the generation of the originals, on the emulator's `s3-standard` profile. Each is a single run on four overloaded cores.
+
+| Resends | Before | 16 reads in flight | 64 |
+|---|---|---|---|
+| 4,096 of one writer | 0.55 | 0.53 | 0.54 |
+| The same after a crash | 0.51 | 1.22 | 1.08 |
+| The same after a checkpoint and a crash | 1.11 | 0.93 | 0.66 |
+| One for each of 2,000 segments | 0.19 | 0.96 | 0.47 |
+| The same after a crash | 0.92 | 2.41 | 1.71 |
+| The same after a checkpoint and a crash | 1.31 | 7.24 | 3.08 |
+
+We expected no cost after a crash alone. A checkpoint may have preceded those resends; that was not determined. The main job was not measured.
+
 ## Open
 
 | Case | Why the length and CRC32C still decide |
