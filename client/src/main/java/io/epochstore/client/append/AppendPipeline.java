@@ -175,6 +175,17 @@ public final class AppendPipeline {
         return streams.computeIfAbsent(connection, key -> new AppendStream(this, dispatcher, routes, key));
     }
 
+    /** Returns how long an append to the node at {@code address} must have been queued, so that it delays no overdue one. */
+    long computeMinAgeNanos(String address, long nowNanos) {
+        long minAgeNanos = 0;
+        for (AppendStream stream : streams.values()) {
+            if (stream.getAddress().equals(address)) {
+                minAgeNanos = Math.max(minAgeNanos, stream.getBacklog().computeMinAgeNanos(nowNanos));
+            }
+        }
+        return minAgeNanos;
+    }
+
     void removeStream(Connection connection, AppendStream stream) {
         streams.remove(connection, stream);
     }

@@ -4,6 +4,7 @@ import io.epochstore.client.call.Connection;
 import io.epochstore.client.call.Errors;
 import io.epochstore.client.call.NodeCall;
 import io.epochstore.client.flow.AppendBatch;
+import io.epochstore.client.flow.SendBacklog;
 import io.epochstore.client.route.CallDispatcher;
 import io.epochstore.client.route.RoutingTable;
 import io.epochstore.protocol.v1.AppendReply;
@@ -11,6 +12,7 @@ import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,10 +21,13 @@ import java.util.Set;
 
 /**
  * The append stream of one connection. It takes appends from its containers' queues in round-robin order, only as fast as
- * flow control accepts them. When its last queue detaches, it ends unless it is idle, so that an abandoned request is not sent,
+ * flow control accepts them. While it is congested, it defers those that are much newer than the oldest of an overdue stream to the same node (see
+ * {@link SendBacklog}). When its last queue detaches, it ends unless it is idle, so that an abandoned request is not sent,
  * and a refused one costs no new connection. Confined to the event loop.
  */
 final class AppendStream implements NodeCall.Handler<AppendResponse> {
+    private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(100);
+
     private final AppendPipeline pipeline;
     private final CallDispatcher dispatcher;
     private final RoutingTable routes;
@@ -30,6 +35,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     private final NodeCall<AppendRequest, AppendResponse> call;
     private final Set<ContainerAppendQueue> attachedQueues = new LinkedHashSet<>();
     private final Set<ContainerAppendQueue> scheduledQueues = new LinkedHashSet<>();
+    private final SendBacklog backlog;
     private long unansweredCount;
     private long answeredBytes;
     private boolean sendScheduled;
@@ -40,6 +46,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
         this.dispatcher = dispatcher;
         this.routes = routes;
         this.connection = connection;
+        backlog = new SendBacklog(pipeline.getTimeout());
         call = dispatcher.startCall(connection, SegmentServiceGrpc.getAppendMethod(), this);
         call.requestAllResponses();
     }
@@ -48,7 +55,11 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
         return connection.address();
     }
 
-    /** Returns whether appends wait for room in the send buffer. */
+    SendBacklog getBacklog() {
+        return backlog;
+    }
+
+    /** Returns whether appends wait for room in the send buffer, or are deferred. */
     boolean isBlocked() {
         return blocked;
     }
@@ -63,6 +74,9 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     void detachQueue(ContainerAppendQueue queue) {
         attachedQueues.remove(queue);
         scheduledQueues.remove(queue);
+        if (scheduledQueues.isEmpty()) {
+            backlog.recordDrain();
+        }
         if (attachedQueues.isEmpty() && (unansweredCount > 0 || !call.isReady())) {
             pipeline.removeStream(connection, this);
             call.cancel();
@@ -140,21 +154,50 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
         if (!call.isReady()) {
             return;
         }
-        AppendBatch batch = new AppendBatch();
-        while (!scheduledQueues.isEmpty()) {
-            ContainerAppendQueue queue = scheduledQueues.iterator().next();
-            scheduledQueues.remove(queue);
-            if (queue.fillBatch(this, batch)) {
-                scheduledQueues.add(queue);
-                break;
-            }
-        }
+        long nowNanos = pipeline.getLoop().nanoTime();
+        long minAgeNanos = backlog.isCongested() ? pipeline.computeMinAgeNanos(getAddress(), nowNanos) : 0;
+        AppendBatch batch = createBatch(minAgeNanos, nowNanos);
+        boolean isDeferred = batch.isEmpty() && !scheduledQueues.isEmpty();
         if (!batch.isEmpty()) {
             AppendRequest request = batch.toRequest();
             unansweredCount += request.getAppendsCount();
             call.send(request);
-            blocked = !call.isReady();
         }
-        scheduleSend();
+        blocked = isDeferred || !call.isReady();
+        if (scheduledQueues.isEmpty()) {
+            backlog.recordDrain();
+        } else {
+            backlog.recordRemainder(blocked, () -> measureOldestWaitNanos(nowNanos), nowNanos);
+        }
+        if (isDeferred) {
+            sendScheduled = true;
+            pipeline.getLoop().schedule(DEFERRAL_INTERVAL, this::sendBatch);
+        } else {
+            scheduleSend();
+        }
+    }
+
+    /** Takes appends that have been queued for {@code minAgeNanos}, and visits each queue at most once. */
+    private AppendBatch createBatch(long minAgeNanos, long nowNanos) {
+        AppendBatch batch = new AppendBatch();
+        for (int remainingCount = scheduledQueues.size(); remainingCount > 0; remainingCount--) {
+            ContainerAppendQueue queue = scheduledQueues.iterator().next();
+            scheduledQueues.remove(queue);
+            if (queue.fillBatch(this, batch, nowNanos - minAgeNanos)) {
+                scheduledQueues.add(queue);
+                boolean isBatchFull = queue.getWaitNanos(nowNanos) >= minAgeNanos;
+                if (isBatchFull) {
+                    break;
+                }
+            }
+        }
+        return batch;
+    }
+
+    private long measureOldestWaitNanos(long nowNanos) {
+        return scheduledQueues.stream()
+                .mapToLong(queue -> queue.getWaitNanos(nowNanos))
+                .max()
+                .orElse(0);
     }
 }

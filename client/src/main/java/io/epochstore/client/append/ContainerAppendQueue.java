@@ -99,6 +99,11 @@ public final class ContainerAppendQueue {
         return !inFlight.isEmpty() && inFlight.element().hasTimedOut(LATE_DELAY.toNanos(), nowNanos);
     }
 
+    /** Returns how long the oldest unsent append has been queued, or 0 if there is none. */
+    long getWaitNanos(long nowNanos) {
+        return unsent.isEmpty() ? 0 : nowNanos - unsent.element().enqueueNanos;
+    }
+
     void addAppend(PendingAppend append) {
         append.enqueueNanos = pipeline.getLoop().nanoTime();
         unsent.add(append);
@@ -107,16 +112,20 @@ public final class ContainerAppendQueue {
         }
     }
 
-    /** Moves appends into {@code batch}, if {@code sender} is still this queue's stream. Returns whether more remain. */
-    boolean fillBatch(AppendStream sender, AppendBatch batch) {
+    /**
+     * Moves appends that were queued until {@code maxEnqueueNanos} into {@code batch}, if {@code sender} is still this queue's stream.
+     * Returns whether more remain.
+     */
+    boolean fillBatch(AppendStream sender, AppendBatch batch, long maxEnqueueNanos) {
         if (!sender.equals(stream) || isRetryPending() || isAwaitingOldOwner()) {
             return false;
         }
         while (!unsent.isEmpty() && hasCredit()) {
-            if (!batch.hasRoom(unsent.element().payload.size(), unsent.element().annotation)) {
+            PendingAppend append = unsent.element();
+            if (append.enqueueNanos - maxEnqueueNanos > 0 || !batch.hasRoom(append.payload.size(), append.annotation)) {
                 return true;
             }
-            PendingAppend append = unsent.remove();
+            unsent.remove();
             if (!append.isResolved()) {
                 long requestId = ((firstInFlightSerial + inFlight.size()) << CONTAINER_ID_BITS) | containerId;
                 batch.addAppend(append.writer.createHeader(append, requestId), append.payload, append.annotation);
