@@ -41,6 +41,7 @@ public final class AppendColumns implements AutoCloseable {
     private int payloadIndex;
     private boolean detached;
     private long reservedBytes;
+    private @Nullable VerificationBudget verificationBudget;
 
     /** Indexed like the appends, and null until one has metadata. */
     private @Nullable AppendMetadata @Nullable [] metadata;
@@ -142,6 +143,16 @@ public final class AppendColumns implements AutoCloseable {
 
     public long getReservedBytes() {
         return reservedBytes;
+    }
+
+    /** Makes this batch share {@code budget} with the others of its stream. */
+    public void setVerificationBudget(VerificationBudget budget) {
+        verificationBudget = budget;
+    }
+
+    /** Returns a full budget for a batch that has no stream. */
+    public VerificationBudget getVerificationBudget() {
+        return verificationBudget == null ? new VerificationBudget() : verificationBudget;
     }
 
     /** Returns the sum of the lengths. */

@@ -6,27 +6,32 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.VerificationBudget;
+import io.epochstore.core.write.command.AppendCommand;
 import io.epochstore.core.write.command.MatchedResend;
 import io.epochstore.core.write.command.SetMismatchCommand;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the resends of one batch with the bytes of their originals, because a CRC32C does not distinguish records that contain their own.
- * It runs after the batch's commit, so it delays only that reply. If an original is truncated or unreadable, the match of its length and
- * CRC32C stands. Single use.
+ * It runs after the batch's commit, so it delays only that reply. If an original is truncated, unreadable or not read before the
+ * deadline from the {@link VerificationBudget}, the match of its length and CRC32C stands. Single use.
  */
 final class ResendVerifier {
     /** Opens a read of a segment, given its stored id. */
@@ -44,10 +49,19 @@ final class ResendVerifier {
 
     private final ContainerLifecycle lifecycle;
     private final Scheduler scheduler;
+    private final Clock clock;
     private final RangeOpener opener;
 
-    /** Each run has resends of one segment, in the order of their offsets. */
-    private final Queue<List<MatchedResend>> runs = new ConcurrentLinkedQueue<>();
+    /** Each run has resends of one segment, in the order of their offsets. Guarded by this. */
+    private final Queue<List<MatchedResend>> runs = new ArrayDeque<>();
+
+    /** Guarded by this. */
+    private int activeReaderCount;
+
+    private final Queue<CompletableFuture<Void>> readers = new ConcurrentLinkedQueue<>();
+
+    /** Set before the first reader starts. */
+    private long deadlineNanos;
 
     private final Queue<MatchedResend> mismatches = new ConcurrentLinkedQueue<>();
 
@@ -56,23 +70,27 @@ final class ResendVerifier {
 
     ResendVerifier(ContainerLifecycle lifecycle, RangeOpener opener, AppendResults results) {
         this.lifecycle = lifecycle;
-        this.scheduler = lifecycle.getScheduler();
+        this.scheduler = lifecycle.getEnvironment().scheduler();
+        this.clock = lifecycle.getEnvironment().clock();
         this.opener = opener;
         this.results = results;
     }
 
-    /** Returns the results, in which those of {@code resends} that differ from their originals have failed. */
-    CompletableFuture<AppendResults> verifyResends(List<MatchedResend> resends) {
+    /** Returns the results, in which the resends of {@code command} that differ from their originals have failed. */
+    CompletableFuture<AppendResults> verifyResends(AppendCommand command) {
         return scheduler.fork("verify-resends", () -> {
-            runs.addAll(groupIntoRuns(resends));
-            List<CompletableFuture<Void>> readers = Stream.generate(
-                            () -> scheduler.forkAction("read-originals", this::compareRuns))
-                    .limit(Math.min(runs.size(), MAX_CONCURRENT_READS))
-                    .toList();
-            readers.forEach(scheduler::await);
-            if (!mismatches.isEmpty()) {
-                refuseMismatches(List.copyOf(mismatches));
+            VerificationBudget budget = command.getVerificationBudget();
+            deadlineNanos = budget.startVerification(clock.nanoTime());
+            try {
+                groupIntoRuns(command.getMatchedResends()).forEach(this::addRun);
+                // A reader adds its successors before it ends.
+                for (CompletableFuture<Void> reader = readers.poll(); reader != null; reader = readers.poll()) {
+                    scheduler.await(reader);
+                }
+            } finally {
+                budget.finishVerification(clock.nanoTime());
             }
+            commitComparisons(command);
             return results;
         });
     }
@@ -98,32 +116,39 @@ final class ResendVerifier {
         return groups;
     }
 
-    private void compareRuns() {
-        for (List<MatchedResend> run = runs.poll(); run != null; run = runs.poll()) {
-            try {
-                compareRun(run);
-            } catch (ContainerException failure) {
-                handleReadFailure(run, failure);
-            }
+    private void addRun(List<MatchedResend> run) {
+        if (run.isEmpty()) {
+            return;
         }
+        synchronized (this) {
+            runs.add(run);
+            if (activeReaderCount == MAX_CONCURRENT_READS) {
+                return;
+            }
+            activeReaderCount++;
+        }
+        readers.add(scheduler.forkAction("read-originals", this::compareRuns));
     }
 
-    private void handleReadFailure(List<MatchedResend> run, ContainerException failure) {
-        if (failure.getCode() == ErrorCode.NOT_OWNER) {
-            run.forEach(resend -> setFailure(resend, failure));
-        } else if (failure.getCode() == ErrorCode.OFFSET_TRUNCATED) {
-            List<MatchedResend> retained = run.stream()
-                    .filter(resend -> resend.offset() >= failure.getOffset())
-                    .toList();
-            if (!retained.isEmpty() && retained.size() < run.size()) {
-                runs.add(retained);
-            }
+    /** Returns null if the calling reader must end. */
+    private synchronized @Nullable List<MatchedResend> pollRun() {
+        if (runs.isEmpty() || deadlineNanos - clock.nanoTime() <= 0) {
+            activeReaderCount--;
+            return null;
+        }
+        return runs.remove();
+    }
+
+    private void compareRuns() {
+        for (List<MatchedResend> run = pollRun(); run != null; run = pollRun()) {
+            compareRun(run);
         }
     }
 
     private void compareRun(List<MatchedResend> run) {
         MatchedResend first = run.getFirst();
         long runLength = run.getLast().getEndOffset() - first.offset();
+        int comparedCount = 0;
         try (var cursor = new ReadCursor(
                 awaitRead(opener.openRead(first.writer().segmentId(), first.offset(), runLength), RangeRead::close))) {
             long offset = first.offset();
@@ -140,31 +165,67 @@ final class ResendVerifier {
                 if (originalHash != resend.payloadHash()) {
                     mismatches.add(resend);
                 }
+                comparedCount++;
             }
+        } catch (ContainerException failure) {
+            handleReadFailure(run, run.subList(comparedCount, run.size()), failure);
         }
     }
 
-    /** After a timeout, passes the late value to {@code releaseValue} and starts no further read. */
+    private void handleReadFailure(List<MatchedResend> run, List<MatchedResend> remaining, ContainerException failure) {
+        if (failure.getCode() == ErrorCode.NOT_OWNER) {
+            remaining.forEach(resend -> setFailure(resend, failure));
+        } else if (failure.getCode() == ErrorCode.OFFSET_TRUNCATED) {
+            List<MatchedResend> retained = remaining.stream()
+                    .filter(resend -> resend.offset() >= failure.getOffset())
+                    .toList();
+            if (retained.size() < run.size()) {
+                addRun(retained);
+            }
+        } else if (run.size() > 1 && !remaining.isEmpty()) {
+            // The failure can concern other bytes of the run, so the current original gets a read of its own.
+            // The others form two runs, so that the many originals of one lost chunk do not fail sequentially.
+            int middleIndex = (remaining.size() + 1) / 2;
+            addRun(remaining.subList(middleIndex, remaining.size()));
+            addRun(remaining.subList(1, middleIndex));
+            addRun(remaining.subList(0, 1));
+        }
+    }
+
+    /** After a timeout, passes the late value to {@code releaseValue}. */
     private <T> T awaitRead(CompletableFuture<T> read, Consumer<T> releaseValue) {
-        if (!scheduler.awaitCompletion(read, READ_TIMEOUT)) {
+        Duration timeout = Duration.ofNanos(Math.clamp(deadlineNanos - clock.nanoTime(), 0, READ_TIMEOUT.toNanos()));
+        if (!scheduler.awaitCompletion(read, timeout)) {
             Futures.addCallback(read, releaseValue, _ -> {});
-            runs.clear();
             throw new ContainerException(
-                    ErrorCode.UNAVAILABLE, "the read of an original append timed out after " + READ_TIMEOUT);
+                    ErrorCode.UNAVAILABLE, "the read of an original append timed out after " + timeout);
         }
         return Futures.getCompleted(read);
     }
 
-    /** A mismatch is reported only once it blocks the writer's new appends. */
-    private void refuseMismatches(List<MatchedResend> resends) {
-        var command = new SetMismatchCommand(resends);
+    /** A mismatch is reported only once it blocks the writer's new appends, and a later match only once it has unblocked them. */
+    private void commitComparisons(AppendCommand batch) {
+        Set<MatchedResend> mismatchSet = Set.copyOf(mismatches);
+        List<MatchedResend> resends = batch.getMatchedResends().stream()
+                .filter(resend ->
+                        mismatchSet.contains(resend) || (resend.followsMismatch() && !hasFailed(resend)))
+                .toList();
+        if (resends.isEmpty()) {
+            return;
+        }
+        var command = new SetMismatchCommand(resends, mismatchSet);
         lifecycle.submitCommand(command);
         try {
             scheduler.await(command.getFuture());
-            resends.forEach(resend -> setFailure(resend, resend.createMismatch()));
+            mismatches.forEach(resend -> setFailure(resend, resend.createMismatch()));
+            batch.refuseDeferredAppends(mismatches);
         } catch (ContainerException failure) {
             resends.forEach(resend -> setFailure(resend, failure));
         }
+    }
+
+    private synchronized boolean hasFailed(MatchedResend resend) {
+        return results.getFailure(resend.index()) != null;
     }
 
     private synchronized void setFailure(MatchedResend resend, ContainerException failure) {

@@ -168,8 +168,7 @@ record SegmentContainer(
                         result.complete(results);
                     } else {
                         Futures.addCallback(
-                                new ResendVerifier(lifecycle, this::openStoredRead, results)
-                                        .verifyResends(command.getMatchedResends()),
+                                new ResendVerifier(lifecycle, this::openStoredRead, results).verifyResends(command),
                                 result::complete,
                                 result::completeExceptionally);
                     }

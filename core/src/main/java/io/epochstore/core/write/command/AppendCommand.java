@@ -10,6 +10,8 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.VerificationBudget;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.write.command.Duplicate.AppendId;
@@ -18,6 +20,7 @@ import io.epochstore.core.write.commit.Charges;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,9 @@ public final class AppendCommand extends Command<AppendResults> {
 
     private final List<MatchedResend> matchedResends = new ArrayList<>();
 
+    /** The new appends that got {@link StateMachine#AWAITS_VERIFICATION}, by index. */
+    private final Map<Integer, AppendId> deferredAppends = new HashMap<>();
+
     private record StoredAppend(int index, int payloadPosition) {}
 
     /** Takes ownership of {@code appends}. */
@@ -49,6 +55,23 @@ public final class AppendCommand extends Command<AppendResults> {
     /** Returns the successful duplicates whose bytes the caller must compare. Call it once the future has completed. */
     public List<MatchedResend> getMatchedResends() {
         return matchedResends;
+    }
+
+    public VerificationBudget getVerificationBudget() {
+        return appends.getVerificationBudget();
+    }
+
+    /** Makes the retryable refusals of the new appends of the writers of {@code mismatches} permanent. */
+    public void refuseDeferredAppends(Collection<MatchedResend> mismatches) {
+        Map<WriterKey, Long> mismatchedSequences = new HashMap<>();
+        mismatches.forEach(resend -> mismatchedSequences.merge(resend.writer(), resend.sequence(), Math::max));
+        deferredAppends.forEach((index, id) -> {
+            Long sequence = mismatchedSequences.get(id.writer());
+            if (sequence != null) {
+                results.setOutcome(
+                        index, toFailure(AppendRejections.newUnmatchedResend(id.writer(), id.sequence(), sequence)));
+            }
+        });
     }
 
     @Override
@@ -157,12 +180,17 @@ public final class AppendCommand extends Command<AppendResults> {
                 Comparison comparison = comparisons.get(duplicate);
                 if (comparison == null) {
                     storedAppends = storedAppends == null ? indexStoredAppends(index) : storedAppends;
-                    comparison = compareWithAppend(
-                            index, payloadPosition, requireNonNull(storedAppends.get(getAppendId(index))));
-                }
-                applyComparison(machine, index, comparison.outcome());
-                if (results.getFailure(index) == null && !comparison.isFinal()) {
-                    matchedResends.add(toMatchedResend(index, payloadPosition));
+                    StoredAppend original = requireNonNull(storedAppends.get(duplicate.id()));
+                    applyComparison(machine, index, compareWithAppend(index, payloadPosition, original));
+                } else if (comparison.outcome() instanceof Outcome.Success<Long>) {
+                    // A matching fingerprint does not clear a mismatch, which the same fingerprint may have caused.
+                    results.setOutcome(index, comparison.outcome());
+                    boolean followsMismatch = machine.startVerification(duplicate.id());
+                    if (followsMismatch || !comparison.isFinal()) {
+                        matchedResends.add(toMatchedResend(index, payloadPosition, followsMismatch));
+                    }
+                } else {
+                    applyComparison(machine, index, comparison.outcome());
                 }
             }
             if (storedAppends != null) {
@@ -180,6 +208,11 @@ public final class AppendCommand extends Command<AppendResults> {
             long offset = machine.append(appends, index, payloadPosition, getScope(), serial);
             if (offset == StateMachine.DUPLICATE) {
                 return false;
+            }
+            if (offset == StateMachine.AWAITS_VERIFICATION) {
+                AppendId id = getAppendId(index);
+                deferredAppends.put(index, id);
+                throw AppendRejections.newUnverifiedResend(id.writer(), id.sequence());
             }
             results.setOffset(index, offset);
         } catch (ContainerException rejection) {
@@ -213,16 +246,14 @@ public final class AppendCommand extends Command<AppendResults> {
         }
     }
 
-    private Comparison compareWithAppend(int index, int payloadPosition, StoredAppend original) {
+    private Outcome<Long> compareWithAppend(int index, int payloadPosition, StoredAppend original) {
         long offset = results.getOffset(original.index());
         boolean isMatch = appends.viewPayload(payloadPosition, appends.getLength(index))
                 .equals(appends.viewPayload(original.payloadPosition(), appends.getLength(original.index())));
-        return new Comparison(
-                isMatch
-                        ? new Outcome.Success<>(offset)
-                        : toFailure(AppendRejections.newResendMismatch(
-                                appends.getWriterKey(index), appends.getSequence(index), offset)),
-                /* isFinal= */ true);
+        return isMatch
+                ? new Outcome.Success<>(offset)
+                : toFailure(AppendRejections.newResendMismatch(
+                        appends.getWriterKey(index), appends.getSequence(index), offset));
     }
 
     private AppendId getAppendId(int index) {
@@ -233,7 +264,7 @@ public final class AppendCommand extends Command<AppendResults> {
         return WriterRow.computeFingerprint(appends.getLength(index), appends.getCrc32c(index));
     }
 
-    private MatchedResend toMatchedResend(int index, int payloadPosition) {
+    private MatchedResend toMatchedResend(int index, int payloadPosition, boolean followsMismatch) {
         ByteBuffer payload = appends.viewPayload(payloadPosition, appends.getLength(index));
         return new MatchedResend(
                 index,
@@ -242,7 +273,8 @@ public final class AppendCommand extends Command<AppendResults> {
                 appends.getSequence(index),
                 results.getOffset(index),
                 appends.getLength(index),
-                MatchedResend.createHasher().putBytes(payload).hash().asLong());
+                MatchedResend.createHasher().putBytes(payload).hash().asLong(),
+                followsMismatch);
     }
 
     private Duplicate toDuplicate(int index) {

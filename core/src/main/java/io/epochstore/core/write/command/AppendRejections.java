@@ -32,6 +32,16 @@ final class AppendRejections {
         return newRejection(ErrorCode.RESEND_MISMATCH, key, sequence, reason, offset);
     }
 
+    static ContainerException newUnmatchedResend(WriterKey key, long sequence, long mismatchedSequence) {
+        String reason = "the resend of sequence %d has not matched the stored append".formatted(mismatchedSequence);
+        return newRejection(ErrorCode.SEQUENCE_GAP, key, sequence, reason, 0);
+    }
+
+    /** It is retryable, because a client reports {@link ErrorCode#SEQUENCE_GAP} once the resend has succeeded. */
+    static ContainerException newUnverifiedResend(WriterKey key, long sequence) {
+        return newRejection(ErrorCode.UNAVAILABLE, key, sequence, "an earlier resend is still being compared", 0);
+    }
+
     static ContainerException newRejection(ErrorCode code, WriterKey key, long sequence, String reason, long offset) {
         return new ContainerException(
                 code,

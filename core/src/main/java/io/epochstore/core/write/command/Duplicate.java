@@ -7,7 +7,7 @@ import io.epochstore.core.api.WriterKey;
 record Duplicate(AppendId id, long generation, long fingerprint) {
     record AppendId(WriterKey writer, long sequence) {}
 
-    /** A successful {@code outcome} is final only if {@code isFinal}; otherwise the original is read and its bytes are compared. */
+    /** A successful {@code outcome} is final only if {@code isFinal} and no mismatch precedes it; otherwise the original is read and its bytes are compared. */
     record Comparison(Outcome<Long> outcome, boolean isFinal) {
         Comparison(Outcome<Long> outcome) {
             this(outcome, /* isFinal= */ false);

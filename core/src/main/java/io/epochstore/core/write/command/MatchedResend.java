@@ -12,9 +12,10 @@ import io.epochstore.core.api.WriterKey;
  * @param writer has a stored segment id
  * @param offset of the original
  * @param payloadHash the first 64 bits from {@link #createHasher}
+ * @param followsMismatch whether an earlier resend of {@code sequence} blocks the writer's new appends, until this one is verified
  */
 public record MatchedResend(
-        int index, WriterKey writer, long generation, long sequence, long offset, int length, long payloadHash) {
+        int index, WriterKey writer, long generation, long sequence, long offset, int length, long payloadHash, boolean followsMismatch) {
     /** The hash is not linear, so a checksum within a payload does not cancel it. It is never stored. */
     public static Hasher createHasher() {
         return Hashing.murmur3_128().newHasher();

@@ -2,14 +2,18 @@ package io.epochstore.core.write.command;
 
 import io.epochstore.core.write.commit.Charges;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
-/** Blocks the new appends of writers after resends whose bytes differ from those of their originals. Its result is the number that are still retryable. */
+/** Blocks or unblocks the new appends of writers after the verification of their resends. Its result is the number that are still retryable. */
 public final class SetMismatchCommand extends Command<Integer> {
     private final List<MatchedResend> resends;
+    private final Set<MatchedResend> mismatches;
 
-    public SetMismatchCommand(List<MatchedResend> resends) {
+    /** {@code mismatches} are those of {@code resends} whose bytes differ from their originals. */
+    public SetMismatchCommand(List<MatchedResend> resends, Set<MatchedResend> mismatches) {
         this.resends = List.copyOf(resends);
+        this.mismatches = Set.copyOf(mismatches);
     }
 
     @Override
@@ -32,9 +36,12 @@ public final class SetMismatchCommand extends Command<Integer> {
 
     @Override
     Integer apply(StateMachine machine, long serial) {
-        List<MatchedResend> retryable =
-                resends.stream().filter(machine::isRetryable).toList();
-        retryable.forEach(resend -> machine.applyComparison(resend.writer(), resend.sequence(), /* isMatch= */ false));
-        return retryable.size();
+        int retryableCount = 0;
+        for (MatchedResend resend : resends) {
+            if (machine.finishVerification(resend, !mismatches.contains(resend))) {
+                retryableCount++;
+            }
+        }
+        return retryableCount;
     }
 }

@@ -18,10 +18,13 @@ import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.state.segment.WriterState;
+import io.epochstore.core.write.command.Duplicate.AppendId;
 import io.epochstore.core.write.commit.GroupCommit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -37,7 +40,13 @@ final class StateMachine {
     /** The result for an append that is already applied. */
     static final long DUPLICATE = -1;
 
+    /** The result for a new append that is not applied, because the resend that may end its refusal is not verified yet. */
+    static final long AWAITS_VERIFICATION = -2;
+
     private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
+
+    /** The mismatched sequences whose latest resend is being verified. */
+    private final Set<AppendId> pendingVerifications = new HashSet<>();
 
     private final GroupCommit log;
     private final int containerId;
@@ -226,7 +235,7 @@ final class StateMachine {
     }
 
     /**
-     * Returns the offset of the append, or {@link #DUPLICATE}. The generation is checked before deduplication, so that a
+     * Returns the offset of the append, {@link #DUPLICATE} or {@link #AWAITS_VERIFICATION}. The generation is checked before deduplication, so that a
      * fenced process cannot mistake its successor's append for its own. Deduplication precedes the other checks, so that
      * a retry succeeds.
      */
@@ -252,8 +261,10 @@ final class StateMachine {
         }
         long mismatchedSequence = writers.getMismatchedSequence(writer, appends.getAcknowledgedSequence(index));
         if (mismatchedSequence != 0) {
-            String reason = "the resend of sequence %d has not matched the stored append".formatted(mismatchedSequence);
-            throw newRejection(ErrorCode.SEQUENCE_GAP, appends, index, reason, 0);
+            if (pendingVerifications.contains(new AppendId(appends.getWriterKey(index), mismatchedSequence))) {
+                return AWAITS_VERIFICATION;
+            }
+            throw AppendRejections.newUnmatchedResend(appends.getWriterKey(index), sequence, mismatchedSequence);
         }
         rows.segments.checkWritable(segment, appends.getSegmentId(index), scope);
         long offset = rows.segments.getLength(segment);
@@ -285,8 +296,26 @@ final class StateMachine {
         writers.applyComparison(key, sequence, isMatch).ifPresent(log::addOperation);
     }
 
-    /** Returns whether {@code resend}, whose rows are pinned, would still be a duplicate. */
-    boolean isRetryable(MatchedResend resend) {
+    /** Returns whether the duplicate {@code id} follows a mismatch. If so, the caller must cause {@link #finishVerification}. */
+    boolean startVerification(AppendId id) {
+        boolean isMismatched = writers.isMismatched(writers.findOrInsertRow(id.writer()), id.sequence());
+        if (isMismatched) {
+            pendingVerifications.add(id);
+        }
+        return isMismatched;
+    }
+
+    /** Returns false if {@code resend}, whose rows are pinned, is no longer a duplicate. */
+    boolean finishVerification(MatchedResend resend, boolean isMatch) {
+        pendingVerifications.remove(new AppendId(resend.writer(), resend.sequence()));
+        boolean isRetryable = isRetryable(resend);
+        if (isRetryable) {
+            applyComparison(resend.writer(), resend.sequence(), isMatch);
+        }
+        return isRetryable;
+    }
+
+    private boolean isRetryable(MatchedResend resend) {
         if (findSegment(resend.writer().segmentId())
                 .filter(segment -> !segment.isDeleted())
                 .isEmpty()) {

@@ -71,6 +71,11 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
         return sequence > acknowledgedSequence ? sequence : 0;
     }
 
+    /** Returns whether a resend of the retryable {@code sequence} has not matched. */
+    boolean isMismatched(int row, long sequence) {
+        return getRareFields(row).mismatchBits().testBit(Math.toIntExact(getLastSequence(row) - sequence));
+    }
+
     boolean isSequenceUnproved(int row) {
         return getRareFields(row).isSequenceUnproved();
     }

@@ -6,6 +6,7 @@ import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.VerificationBudget;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendAnnotation;
 import io.epochstore.protocol.v1.ErrorDetail;
@@ -42,6 +43,7 @@ final class AppendStream {
     private final boolean forwarded;
     private final BiConsumer<List<BatchReplies>, List<Receipt>> responseSender;
     private final AppendCredits.Account account;
+    private final VerificationBudget verificationBudget = new VerificationBudget();
 
     /** Cancelled with the call, so that the budget does not retain ended calls during an outage. */
     private volatile CompletableFuture<Void> budgetAvailability = CompletableFuture.allOf();
@@ -109,6 +111,7 @@ final class AppendStream {
                     index - startIndex,
                     message.payloads(),
                     payloadIndex);
+            appends.setVerificationBudget(verificationBudget);
             payloadIndex += appends.getPayloadBytes();
             while (annotationIndex < message.annotations().size()
                     && message.annotations().get(annotationIndex).getAppendIndex() < index) {

@@ -90,9 +90,7 @@ class WriterLifetimeTest {
             cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(container, writer.newAppend(2, "late")));
             assertThat(cluster.readAll(container, writer)).isEqualTo("one");
 
-            assertThat(cluster.await(container.append(
-                            List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
-                    .containsExactly(new Outcome.Success<>(0L), new Outcome.Success<>(3L));
+            assertCorrectResendEndsRefusal(cluster, container, writer);
         });
     }
 
@@ -215,9 +213,7 @@ class WriterLifetimeTest {
             assertThat(outcomes)
                     .extracting(outcome -> outcome instanceof Outcome.Failure<Long> failure ? failure.code() : null)
                     .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.SEQUENCE_GAP);
-            assertThat(cluster.await(container.append(
-                            List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
-                    .containsExactly(new Outcome.Success<>(0L), new Outcome.Success<>(3L));
+            assertCorrectResendEndsRefusal(cluster, container, writer);
         });
     }
 
@@ -311,5 +307,16 @@ class WriterLifetimeTest {
             cluster.assertFailure(ErrorCode.DATA_CORRUPTED, cluster.startAppend(second, acknowledging));
             assertThat(cluster.append(second, other.newAppend(1, "other"))).isZero();
         });
+    }
+
+    /** The new append is refused, with a retryable error, until the bytes of the resend are compared. */
+    private static void assertCorrectResendEndsRefusal(TestCluster cluster, Container container, Writer writer) {
+        var appends = List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two"));
+        assertThat(cluster.await(container.append(appends, () -> {})))
+                .<Object>map(outcome ->
+                        outcome instanceof Outcome.Failure<Long> failure ? failure.code() : outcome.getOrThrow())
+                .containsExactly(0L, ErrorCode.UNAVAILABLE);
+        assertThat(cluster.append(container, writer.newAppend(2, "two"))).isEqualTo(3);
+        assertThat(cluster.readAll(container, writer)).isEqualTo("onetwo");
     }
 }
