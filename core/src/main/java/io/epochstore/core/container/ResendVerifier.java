@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the resends of one batch with the bytes of their originals, because a CRC32C does not distinguish records that contain their own.
- * It runs after the batch's commit, so it delays only that reply. If an original is truncated, unreadable or not read before the
+ * It runs after the batch's commit, so it does not stop the container's queue. If an original is truncated, unreadable or not read before the
  * deadline from the {@link VerificationBudget}, the match of its length and CRC32C stands. Single use.
  */
 final class ResendVerifier {
