@@ -33,14 +33,23 @@ These are the seconds for one request of correct resends of 1,000 bytes by the g
 | The same after a crash | 0.92 | 2.41 | 1.71 |
 | The same after a checkpoint and a crash | 1.31 | 7.24 | 3.08 |
 
-We expected no cost after a crash alone. A checkpoint may have preceded those resends; that was not determined. The main job was not measured.
+We expected no cost after a crash alone, and there is none until the checkpoint that follows a takeover within seconds. A row does not name the generation of its appends, so the node then reads the originals.
+That probably explains the fifth row. These are three alternating runs of its 2,000 resends, with the later corrections below. The main job was not measured.
+
+| Resends after the restart | Without the comparison | With it |
+|---|---|---|
+| At once, before the first pack exists | 0.38, 0.34, 0.37 | 0.37, 0.38, 0.36 |
+| 5 s later, after the checkpoint | 0.29, 0.31, 0.33 | 1.12, 0.80, 0.85, with 4 GETs of the pack |
+
+The first version [stalled replies while GETs were slow](bug-slow-gets-stall-resends.md), [let a repeated mismatch end the refusal](bug-repeated-mismatch-ends-refusal.md) and [skipped readable originals](bug-unreadable-original-skips-others.md).
 
 ## Open
 
 | Case | Why the length and CRC32C still decide |
 |---|---|
 | The original is truncated, damaged, or unreadable for 3 s | A refusal would also fail every correct resend, and stop appends during an outage of a chunk bucket |
-| The generation of the original resends it, and it is uncommitted or in an inherited log | That is the retransmission after a broken stream or a takeover, which all writers send at once. A caller that replays has called `OpenWriter` |
+| The batch's 5 s or the stream's budget have elapsed | A call must complete within 30 s |
+| The generation of the original resends it, and it is uncommitted or in an inherited log, with no mismatch before it | That is the retransmission after a broken stream or a takeover, which all writers send at once. A caller that replays has called `OpenWriter` |
 | `verifyReplay` | The digest is computed from log headers, and sends no payload |
 
 A new append that a caller sends before the reply to its resend is stored, and reported as stored, although the resend then fails. The Java client waits for that reply.

@@ -207,8 +207,7 @@ final class ResendVerifier {
     private void commitComparisons(AppendCommand batch) {
         Set<MatchedResend> mismatchSet = Set.copyOf(mismatches);
         List<MatchedResend> resends = batch.getMatchedResends().stream()
-                .filter(resend ->
-                        mismatchSet.contains(resend) || (resend.followsMismatch() && !hasFailed(resend)))
+                .filter(resend -> mismatchSet.contains(resend) || (resend.followsMismatch() && !hasFailed(resend)))
                 .toList();
         if (resends.isEmpty()) {
             return;

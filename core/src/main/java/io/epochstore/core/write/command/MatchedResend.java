@@ -15,7 +15,14 @@ import io.epochstore.core.api.WriterKey;
  * @param followsMismatch whether an earlier resend of {@code sequence} blocks the writer's new appends, until this one is verified
  */
 public record MatchedResend(
-        int index, WriterKey writer, long generation, long sequence, long offset, int length, long payloadHash, boolean followsMismatch) {
+        int index,
+        WriterKey writer,
+        long generation,
+        long sequence,
+        long offset,
+        int length,
+        long payloadHash,
+        boolean followsMismatch) {
     /** The hash is not linear, so a checksum within a payload does not cancel it. It is never stored. */
     public static Hasher createHasher() {
         return Hashing.murmur3_128().newHasher();

@@ -203,7 +203,8 @@ class ResendComparisonTest {
             cluster.append(container, opened.newAppend(2, ORIGINAL));
             Writer writer = cluster.openWriter(container, opened.segmentId(), opened.writerId());
             cluster.injectFault(
-                    ResendComparisonTest::isChunkRead, timesOut ? TestCluster.TRANSIENT_FAILURE : TestCluster.REJECTION);
+                    ResendComparisonTest::isChunkRead,
+                    timesOut ? TestCluster.TRANSIENT_FAILURE : TestCluster.REJECTION);
 
             assertThat(appendBatch(cluster, container, writer.newAppend(1, ORIGINAL), writer.newAppend(2, COLLIDING)))
                     .containsExactly(0L, ErrorCode.RESEND_MISMATCH);
@@ -249,7 +250,8 @@ class ResendComparisonTest {
 
     private static Duration measureResends(
             TestCluster cluster, Container container, List<Writer> writers, VerificationBudget budget) {
-        Append[] resends = writers.stream().map(writer -> writer.newAppend(1, ORIGINAL)).toArray(Append[]::new);
+        Append[] resends =
+                writers.stream().map(writer -> writer.newAppend(1, ORIGINAL)).toArray(Append[]::new);
         long startNanos = cluster.environment.clock().nanoTime();
         assertThat(appendBatch(cluster, container, budget, resends)).containsOnly(0L);
         return Duration.ofNanos(cluster.environment.clock().nanoTime() - startNanos);
