@@ -87,3 +87,8 @@ in the quiet period, so the nodes could not be most of the slowest 1% of appends
 | `vehicles-slice`, f05955f4 | 73, 88, 66 to 83, 82, 85 | 388, 381, 457 to 334, 341, 354 | A lower p99. The CPU figure is within the spread |
 
 `fleet-slice` has probably lost about 5% since 1519fd35: 2% by [format 9's fixes](cost-of-format-9-fixes.md), and the rest by the [pacing of uploads](../decisions/upload-pacing.md), less the derived checksums.
+
+## Format 12
+
+**The question.** The commit path has changed since those runs: peers replace a late witness, writes to ZooKeeper use a second connection, and a node limits its commits.
+Does the main job still keep every byte at full size when a zone is cut off with its ZooKeeper server, and has its tail changed? One machine cannot run 60 nodes at this rate.
