@@ -20,4 +20,6 @@
 - **A second case**, found by an independent model tester: librdkafka 2.14 validates its fetch position, and its seek to the returned offset discards the prefetched records. A consumer at 335 of 1,000 surviving records skipped about 660.
   `OffsetForLeaderEpoch` names neither the group nor the application's position, and the only lower answer, the partition's start, would make every validating consumer repeat the whole partition.
   The manual now says to stop those consumers. No test has this case, since the librdkafka that CI installs does not validate.
+- **A third case**, found by another tester, and not attempted: a consumer at 70 in a later topic of the name continues at 70 in the recovered topic, of which its group had read 40. Both topics have epoch 0.
+  The later topic would need an epoch of its own, which the recovered one ends at offset 0. `KafkaRestoreTest.runningConsumerOfALaterTopicSkipsNoRecordOfTheRecoveredOne` is an expected failure.
 - **Tests.** `KafkaRestoreTest.runningConsumerSkipsNoRecordAfterARestore`, whose last assertion is an expected failure; `KafkaDamageTest.runningConsumerSkipsNoRecordOfAPartitionThatStartsAgainEmpty`; `PartitionEpochsTest`.

@@ -7,4 +7,6 @@
   The monitor removes a record only once all of its offsets are obsolete.
 - **Rejected.** A record under a key of its own would be an offset of a topic that does not exist to Kafka's state machine, and to every listing.
 - **Cost.** Format 12. Each replaced offset adds about 60 bytes to a commit, and a record keeps the latest eight.
+- **A regression**, found by a second tester: after two re-creations, the replaced offsets made a group of 20,000 exceed its heap limit. A group above half of its limit now keeps none (`replacedOffsetsDoNotMakeAGroupExceedItsSizeLimit`).
+- **Open.** [A consumer that keeps running](bug-kafka-running-consumer-skips-records.md) through the recovery commits its position in the later topic.
 - **Tests.** `KafkaRestoreTest.recoveredTopicHasItsOffsetsAfterCommitsToALaterTopicOfItsName`, `GroupSimulationTest.offsetOfARecoveredTopicOutlastsThatOfItsDeletedSuccessor`, `CommittedOffsetTest`.

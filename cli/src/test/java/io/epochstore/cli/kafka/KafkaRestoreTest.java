@@ -312,6 +312,39 @@ class KafkaRestoreTest {
     }
 
     @Test
+    void runningConsumerOfALaterTopicSkipsNoRecordOfTheRecoveredOne(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            var clients =
+                    new KafkaClients(cluster.processes().getNodeAddresses().getFirst());
+            List<TopicPartition> partitions = clients.createTopic("deleted", 1, Map.of());
+            String topic = partitions.getFirst().topic();
+            clients.produceRecords(partitions, 5);
+            clients.commitOffset("group", partitions.getFirst(), 1);
+            String segmentName =
+                    cluster.client().listSegments("kafka/").toList().getFirst().name();
+            try (Admin admin = clients.createAdmin();
+                    var consumer =
+                            clients.createMember("group", "classic", Map.of("allow.auto.create.topics", false))) {
+                admin.deleteTopics(List.of(topic)).all().get();
+                admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1)))
+                        .all()
+                        .get();
+                clients.produceRecords(partitions, 3);
+                consumer.assign(partitions);
+                assertThat(pollRecords(consumer, 3)).hasSize(3);
+                admin.deleteTopics(List.of(topic)).all().get();
+                runCommand("segment", "recover", segmentName, "--server=" + clients.bootstrapServers());
+
+                long nextOffset = pollRecords(consumer, 1).getFirst().offset();
+
+                KnownBug.expectFailure(
+                        "bug-kafka-running-consumer-skips-records",
+                        () -> assertThat(nextOffset).isLessThanOrEqualTo(1));
+            }
+        }
+    }
+
+    @Test
     void restoredTopicGetsItsLatestLimitsAndThePartitionsThatTheBackupLacks(@TempDir Path directory) throws Exception {
         try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
             String address = cluster.processes().getNodeAddresses().getFirst();

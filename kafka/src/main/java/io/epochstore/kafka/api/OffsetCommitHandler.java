@@ -154,9 +154,10 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
         return context.environment()
                 .scheduler()
                 .fork("kafka-lineage-check", () -> readChangedEnds(offsets, topics))
-                .thenCompose(ends -> ends.isEmpty()
-                        ? CompletableFuture.allOf()
-                        : access.submitOperation(groupId, group -> OffsetCommit.storeLineages(group, ends)));
+                .thenCompose(ends -> (ends.isEmpty()
+                                ? CompletableFuture.allOf()
+                                : access.submitOperation(groupId, group -> OffsetCommit.storeLineages(group, ends)))
+                        .thenRun(() -> OffsetCommit.checkConfirmations(offsets, ends.keySet())));
     }
 
     /** Returns the ends of the partitions whose segments the offsets do not name. Omits those whose leaders do not answer. */

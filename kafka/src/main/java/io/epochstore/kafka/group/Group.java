@@ -329,6 +329,11 @@ public final class Group {
         chargedBytes = heapBytes;
     }
 
+    /** A larger group keeps no replaced offsets, so that they do not make it exceed a limit. */
+    boolean isBelowHalfOfSizeLimit() {
+        return !registry.exceedsGroupSize(2 * chargedBytes, 2 * log.getRecords().getSizeBytes());
+    }
+
     private boolean hasMembers() {
         return findListing()
                 .filter(listing -> !listing.groupState().equals(EMPTY_STATE))

@@ -196,11 +196,15 @@ public final class GroupRegistry {
     }
 
     void checkGroupSize(long heapBytes, long storedBytes) {
-        if (heapBytes > capacityBytes / 2 || storedBytes > MAX_STORED_BYTES) {
+        if (exceedsGroupSize(heapBytes, storedBytes)) {
             throw new GroupMaxSizeReachedException(
                     "the group would have %d bytes of heap and %d of records; the limits are %d and %d"
                             .formatted(heapBytes, storedBytes, capacityBytes / 2, MAX_STORED_BYTES));
         }
+    }
+
+    boolean exceedsGroupSize(long heapBytes, long storedBytes) {
+        return heapBytes > capacityBytes / 2 || storedBytes > MAX_STORED_BYTES;
     }
 
     /** Adds {@code bytes}, which may be negative. A new group gets a smaller share, so that stored ones can load and grow. */

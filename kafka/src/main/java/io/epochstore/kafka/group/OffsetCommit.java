@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -36,6 +38,13 @@ public final class OffsetCommit {
      * @param hasExactEpoch whether a leader epoch of the offset is that of the record before it. Some clients commit a constant one
      */
     public record Unconfirmed(CommittedOffset offset, boolean hasExactEpoch) {
+        /** Returns whether the offset would be lowered without a confirmation, so that its commit must not succeed without one. */
+        boolean requiresConfirmation() {
+            return offset.lineage()
+                    .filter(lineage -> lineage.isAmongLostRecords(offset.offset()))
+                    .isPresent();
+        }
+
         /**
          * Returns the lineage that the offset refers to. A consumer that has outlived a restore or a repair still commits its position among
          * the lost records. That is beyond the end of the partition, or of its own leader epoch.
@@ -83,24 +92,34 @@ public final class OffsetCommit {
         return List.copyOf(unconfirmedOffsets);
     }
 
-    /** Gives each offset the lineage of its entry in {@code ends}, which was read after {@link #storeOffsets}. */
+    /** Gives each offset the lineage of its entry in {@code ends}, which was read after {@link #storeOffsets}. A later commit may have replaced the offset, and is then compared instead. */
     public static CompletableFuture<Void> storeLineages(Group group, Map<Unconfirmed, PartitionEnds.End> ends) {
         List<CoordinatorRecord> records = new ArrayList<>();
         ends.forEach((unconfirmed, end) -> {
             CommittedOffset stored = unconfirmed.offset();
-            PartitionLineage lineage = unconfirmed.findLineage(end);
-            if (stored.lineage().equals(Optional.of(lineage))) {
-                return;
-            }
             group.findOffset(stored.partition())
                     .filter(current -> current.topicId().equals(stored.topicId())
                             && current.lineage().equals(stored.lineage()))
-                    .ifPresent(current -> records.add(CoordinatorRecord.record(
-                            GroupRecords.createOffsetKey(group.getId(), stored.partition()),
-                            new ApiMessageAndVersion(
-                                    current.encodeWithLineage(lineage), CommittedOffset.VALUE_VERSION))));
+                    .ifPresent(current -> {
+                        PartitionLineage lineage =
+                                new Unconfirmed(current, unconfirmed.hasExactEpoch()).findLineage(end);
+                        if (!current.lineage().equals(Optional.of(lineage))) {
+                            records.add(CoordinatorRecord.record(
+                                    GroupRecords.createOffsetKey(group.getId(), stored.partition()),
+                                    new ApiMessageAndVersion(
+                                            current.encodeWithLineage(lineage), CommittedOffset.VALUE_VERSION)));
+                        }
+                    });
         });
         return group.execute(Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(records));
+    }
+
+    /** Throws a retriable error if one of {@code offsets} requires a confirmation, and is not among {@code confirmedOffsets}. */
+    public static void checkConfirmations(List<Unconfirmed> offsets, Set<Unconfirmed> confirmedOffsets) {
+        if (offsets.stream().anyMatch(offset -> offset.requiresConfirmation() && !confirmedOffsets.contains(offset))) {
+            throw new CoordinatorLoadInProgressException(
+                    "the leader of a restored partition has not confirmed an offset");
+        }
     }
 
     private void inheritFromPredecessor(Group group, OffsetCommitKey key, OffsetCommitValue value) {
@@ -109,17 +128,18 @@ public final class OffsetCommit {
         Optional<CommittedOffset> stored = group.findOffset(next.partition()).map(offset -> offset.selectTopic(serial));
         Optional<CommittedOffset> previous =
                 stored.filter(offset -> offset.topicId().equals(next.topicId()));
-        Optional<PartitionLineage> lostBranch = previous.flatMap(offset -> findLostBranch(offset, next));
-        lostBranch
-                .or(() -> previous.flatMap(CommittedOffset::lineage))
+        previous.flatMap(offset -> findLostBranch(offset, next).or(offset::lineage))
                 .ifPresent(lineage -> CommittedOffset.addLineage(value, lineage));
-        stored.ifPresent(offset -> CommittedOffset.addReplacedOffsets(
-                value, offset.listOffsetsOfOtherTopics(serial, next.commitTimeMillis())));
-        if (lostBranch.isPresent()
+        if (stored.isPresent() && group.isBelowHalfOfSizeLimit()) {
+            CommittedOffset.addReplacedOffsets(
+                    value, stored.get().listOffsetsOfOtherTopics(serial, next.commitTimeMillis()));
+        }
+        var unconfirmed = new Unconfirmed(CommittedOffset.fromRecord(key, value), hasExactEpochs);
+        if (unconfirmed.requiresConfirmation()
                 || previous.filter(offset -> offset.commitTimeMillis() / CONFIRMATION_INTERVAL_MILLIS
                                 == next.commitTimeMillis() / CONFIRMATION_INTERVAL_MILLIS)
                         .isEmpty()) {
-            unconfirmedOffsets.add(new Unconfirmed(CommittedOffset.fromRecord(key, value), hasExactEpochs));
+            unconfirmedOffsets.add(unconfirmed);
         }
     }
 

@@ -57,6 +57,11 @@ public record PartitionLineage(ImmutableMap<Long, Long> firstOffsets) {
                 : OptionalLong.empty();
     }
 
+    /** Returns whether the record before {@code offset} is a lost one. */
+    public boolean isAmongLostRecords(long offset) {
+        return offset > firstOffsets.getOrDefault(LOST_SEGMENT_ID, Long.MAX_VALUE);
+    }
+
     public long getSegmentId() {
         return firstOffsets.keySet().iterator().next();
     }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -350,14 +351,65 @@ class GroupSimulationTest {
     }
 
     @Test
+    void confirmationOfAValidOffsetDoesNotCoverALaterOneAmongLostRecords() {
+        runScenario(1, (cluster, environment) -> {
+            var first = new PartitionOrigin(7, 0, 0);
+            Node node = cluster.takeOver();
+            var commit = new OffsetCommit(/* hasExactEpochs= */ true);
+            environment.scheduler().await(node.startCommit(commit, GROUP, 1, 46, LeaderEpochs.NONE));
+            node.commitOffset(GROUP, 1, 55);
+
+            storeLineages(node, environment, commit, createEnd(8, 50, first));
+
+            assertThat(readFirstOffset(node, environment)
+                            .getResumeOffset(TOPIC, createEnd(8, 150, new PartitionOrigin(8, 50, 0), first)))
+                    .isEqualTo(50);
+        });
+    }
+
+    @Test
+    void commitBeyondTheForkAndItsRepetitionFailWithoutAConfirmation() {
+        runScenario(1, (cluster, environment) -> {
+            PartitionEnds.End end = createEnd(8, 150, new PartitionOrigin(8, 50, 0), new PartitionOrigin(7, 0, 0));
+            Node node = cluster.takeOver();
+            commitWithLineage(node, environment, 50, end);
+            for (int count = 0; count < 2; count++) {
+                var commit = new OffsetCommit(/* hasExactEpochs= */ true);
+                environment.scheduler().await(node.startCommit(commit, GROUP, 1, 100, LeaderEpochs.NONE));
+                assertThatThrownBy(() -> OffsetCommit.checkConfirmations(commit.listUnconfirmedOffsets(), Set.of()))
+                        .isInstanceOf(CoordinatorLoadInProgressException.class);
+            }
+            commitWithLineage(node, environment, 100, end);
+
+            var later = new OffsetCommit(/* hasExactEpochs= */ true);
+            environment.scheduler().await(node.startCommit(later, GROUP, 1, 120, LeaderEpochs.NONE));
+            OffsetCommit.checkConfirmations(later.listUnconfirmedOffsets(), Set.of());
+            assertThat(readFirstOffset(node, environment).getResumeOffset(TOPIC, end))
+                    .isEqualTo(120);
+        });
+    }
+
+    @Test
+    void replacedOffsetsDoNotMakeAGroupExceedItsSizeLimit() {
+        runScenario(1, (cluster, _) -> {
+            Node node = cluster.takeOver();
+            for (int serial = 1; serial <= 9; serial++) {
+                var topic = new Topic(TOPIC.name(), serial, Topic.State.ACTIVE, 4096, TopicConfig.DEFAULT, 0, 2);
+                node.commitOffset(GROUP, topic, 4000, serial);
+            }
+            assertThat(node.fetchOffsets(GROUP)).hasSize(4000).containsOnly(9L);
+        });
+    }
+
+    @Test
     void offsetOfARecoveredTopicOutlastsThatOfItsDeletedSuccessor() {
         runScenario(1, (cluster, environment) -> {
             var successor =
                     new Topic(TOPIC.name(), TOPIC.serial() + 1, Topic.State.ACTIVE, 1, TopicConfig.DEFAULT, 0, 2);
             Node first = cluster.takeOver();
             commitWithLineage(first, environment, 40, createEnd(0, 100));
-            first.commitOffset(GROUP, successor, 1);
-            first.commitOffset(GROUP, successor, 2);
+            first.commitOffset(GROUP, successor, 1, 1);
+            first.commitOffset(GROUP, successor, 1, 2);
             first.container().close();
             environment.scheduler().sleep(Duration.ofDays(8));
             Node node = cluster.takeOver();

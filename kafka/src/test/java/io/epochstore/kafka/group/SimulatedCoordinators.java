@@ -86,10 +86,14 @@ final class SimulatedCoordinators {
             scheduler.await(startCommit(groupId, partitionCount, offset));
         }
 
-        /** Commits {@code offset} in the first partition of {@code topic}. */
-        void commitOffset(String groupId, Topic topic, long offset) {
+        void commitOffset(String groupId, Topic topic, int partitionCount, long offset) {
             scheduler.await(startCommit(
-                    new OffsetCommit(/* hasExactEpochs= */ true), groupId, topic, 1, offset, LeaderEpochs.NONE));
+                    new OffsetCommit(/* hasExactEpochs= */ true),
+                    groupId,
+                    topic,
+                    partitionCount,
+                    offset,
+                    LeaderEpochs.NONE));
         }
 
         /** Returns the offsets by partition. */
