@@ -38,6 +38,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [One scheduler for a node's store requests](decisions/store-scheduler.md)
 - [Placing chunks in buckets](decisions/bucket-placement.md)
 - [Catch-ups and shared reads](decisions/shared-reads.md)
+- [The order of a client's appends on a slow link](decisions/send-order.md)
 - [Fair shares of a node](decisions/tenant-fairness.md)
 - [Sharing the client's threads and buffer](decisions/client-fairness.md)
 - [The metadata path under attributes](decisions/metadata-path.md)
@@ -190,7 +191,8 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [The independent check](experiments/independent-check.md)
 - [The regression scripts on 0.3.0](experiments/regression-scripts-0.3.md), [simulations, mutants and builds](experiments/final-checks-0.3.md)
 - [The independent check of 0.3.0](experiments/independent-check-0.3.md)
-- [What checked format 11](experiments/checks-of-format-11.md)
+- [What checked format 11](experiments/checks-of-format-11.md), and [format 12](experiments/checks-of-format-12.md)
+- [Missed targets in simulations](experiments/missed-targets-in-simulation.md)
 
 ### What reviews found
 

@@ -4,7 +4,21 @@ One verdict for each fault, limit and gap that the journal, the documents and th
 from the bug files, the tests and the commits; "reproduced in a test" refers to the linked expected failure. "Not tried" means that no attempt to reproduce or fix the entry is
 recorded since that commit. A missing feature is no bug. [Another table](closed-bugs-of-0.2.md) names the tests of the losses and hangs of version 0.2.0.
 
-The [known issues](../../docs/known-issues.md) are the current list of open bugs. Each of the three tables replaces the rows of the later ones where they differ. The first has the verdicts of format 11, and the second those of format 10.
+The [known issues](../../docs/known-issues.md) are the current list of open bugs. Each of the four tables replaces the rows of the later ones where they differ. The first three have the verdicts of formats 12, 11 and 10.
+
+| Entry | Verdict |
+|---|---|
+| Lifecycle rules of an accepted bucket | [Fixed](bug-accepted-bucket-rule-unchecked.md) where a node can read them. Open for S3 Express |
+| A resend with an equal checksum | [Fixed](bug-resend-with-equal-checksum.md) where the node reads the original |
+| A paused node's DELETE after a repair | [Fixed](bug-delayed-deletion-after-repair.md), except for revived chunks of 2 MB or more |
+| [A short lost journal tail](bug-repair-needs-reported-key.md); [a deleted segment returns](bug-deleted-segment-returns-suspended.md); [old restores](bug-repair-forgets-histories-before-a-restore.md) | Prototyped and rejected |
+| An erasure's late PUT; retention splits a copy; the audit log of store commands; [a second restore](bug-second-restore-repeats-prefix.md) | Open, with tests. No fix was built |
+| A consumer that runs through a restore or recovery | [Open](bug-kafka-running-consumer-skips-records.md), with two more cases, for which no fix was built |
+| An owner that leaves a failing chunk bucket drops its log | Open. [Seen by a tester](bug-repair-omits-retired-log-chunks.md); not tried, and without a test |
+| A route of a lost assignment; a silent second connection | [Fixed](bug-route-of-lost-assignment.md), with scripted nodes only; [fixed](bug-silent-second-connection-delays-failover.md) |
+| A slow standalone ZooKeeper; a pause during its outage | [Tried and failed](bug-slow-standalone-zookeeper-delays-failover.md); [unsafe to fix](bug-paused-node-waits-for-peers.md) |
+| A slow listing in a cold start | [Partly fixed](bug-slow-listing-blocks-cold-start.md) |
+| The testers' other finds | [Listed with their checks](../experiments/checks-of-format-12.md) |
 
 | Entry | Verdict |
 |---|---|

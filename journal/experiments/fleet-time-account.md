@@ -92,3 +92,26 @@ in the quiet period, so the nodes could not be most of the slowest 1% of appends
 
 **The question.** The commit path has changed since those runs: peers replace a late witness, writes to ZooKeeper use a second connection, and a node limits its commits.
 Does the main job still keep every byte at full size when a zone is cut off with its ZooKeeper server, and has its tail changed? One machine cannot run 60 nodes at this rate.
+
+**It kept every byte, and the tail is about the same.** One run of af989fc4 acknowledged 450 GB, and read 160 GB back, without a violation or a leaked or missing object. It had 24 generators instead of 29, to fit its budget, and took 115 core-hours.
+The report says `valid: false`, because the emulators sent 0.19% of their responses late. The median machine had 6% steal, and 3 of the 128 had over 30%. These machines were quieter, so the small gains are not the code's.
+
+| ms | Target | a1fbd003 | af989fc4 |
+|---|---:|---:|---:|
+| p50 | | 247 | 241 |
+| Steady p99 | 460 | 517 | **496** |
+| p99 | 700 | 702 | 654 |
+| Maximum | 6,000 | 8,602 | **7,479** |
+| Planned stall, p99; crash stall | | 3,101; 2,159 | 3,236; 1,678 |
+| The generators' lateness, p99 | | 113 | 28 |
+
+| Phase | Limit, as above | Half | 90% | Last | Why the last were last |
+|---|---|---|---|---|---|
+| An append | 127 ms; 232 at p99 | 241 ms | | p99 496 ms | In seconds 10 to 58, 0.14% of the commits took over 500 ms. Six nodes had 94% of them, and three of those had over 20% steal |
+| The lost zone's 81 containers serve again | About 3 s | 3.0 s | 3.6 s | 3.9 s | All waited about equally |
+| A survivor's last commit over 1 s, during the outage | The same, and a target of 10 s | 4 s | 10 s | **14 s** | The last two had 18 and 21% steal |
+| Compaction after the load, in steps of 10 s | Not derived | 20 s | 30 s | 30 s | Not traced |
+| The first audit, from the same start | Not derived | 40 s | 50 s | 80 s | Two containers. Settling took three audits and 196 s, where it had taken two; not traced |
+
+In seconds 10 to 58, the median node computed for 7% of its time, sent for 15%, lost 7% to steal, and was idle for 70%. Its mean PUT took 150 ms, and its mean wait for the witness 12.
+The maximum came with the zone's loss. Both runs' figures for what stands in the way still apply.

@@ -1,0 +1,1 @@
+# What checked format 12
