@@ -155,8 +155,9 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
                 .scheduler()
                 .fork("kafka-lineage-check", () -> readChangedEnds(offsets, topics))
                 .thenCompose(ends -> (ends.isEmpty()
-                                ? CompletableFuture.allOf()
+                                ? CompletableFuture.completedFuture(List.<OffsetCommit.Unconfirmed>of())
                                 : access.submitOperation(groupId, group -> OffsetCommit.storeLineages(group, ends)))
+                        .thenCompose(laterOffsets -> startLineageUpdate(groupId, laterOffsets, topics))
                         .thenRun(() -> OffsetCommit.checkConfirmations(offsets, ends.keySet())));
     }
 

@@ -92,26 +92,44 @@ public final class OffsetCommit {
         return List.copyOf(unconfirmedOffsets);
     }
 
-    /** Gives each offset the lineage of its entry in {@code ends}, which was read after {@link #storeOffsets}. A later commit may have replaced the offset, and is then compared instead. */
-    public static CompletableFuture<Void> storeLineages(Group group, Map<Unconfirmed, PartitionEnds.End> ends) {
+    /**
+     * Gives each offset the lineage of its entry in {@code ends}, which was read after {@link #storeOffsets}. A later commit may have
+     * replaced the offset, and is then compared instead. Returns such offsets that exceed their entry, which may be older than their
+     * records. They count as lost positions until the caller has confirmed them too.
+     */
+    public static CompletableFuture<List<Unconfirmed>> storeLineages(
+            Group group, Map<Unconfirmed, PartitionEnds.End> ends) {
         List<CoordinatorRecord> records = new ArrayList<>();
+        List<Unconfirmed> laterOffsets = new ArrayList<>();
         ends.forEach((unconfirmed, end) -> {
             CommittedOffset stored = unconfirmed.offset();
-            group.findOffset(stored.partition())
-                    .filter(current -> current.topicId().equals(stored.topicId())
-                            && current.lineage().equals(stored.lineage()))
-                    .ifPresent(current -> {
-                        PartitionLineage lineage =
-                                new Unconfirmed(current, unconfirmed.hasExactEpoch()).findLineage(end);
-                        if (!current.lineage().equals(Optional.of(lineage))) {
-                            records.add(CoordinatorRecord.record(
-                                    GroupRecords.createOffsetKey(group.getId(), stored.partition()),
-                                    new ApiMessageAndVersion(
-                                            current.encodeWithLineage(lineage), CommittedOffset.VALUE_VERSION)));
-                        }
-                    });
+            CommittedOffset current = group.findOffset(stored.partition())
+                    .filter(offset -> offset.topicId().equals(stored.topicId())
+                            && offset.lineage().equals(stored.lineage()))
+                    .orElse(null);
+            if (current == null) {
+                return;
+            }
+            var compared = new Unconfirmed(current, unconfirmed.hasExactEpoch());
+            PartitionLineage lineage = compared.findLineage(end);
+            PartitionLineage endLineage = PartitionLineage.ofEnd(end);
+            // An offset that requires a confirmation has got its own.
+            boolean isDeferred =
+                    !current.equals(stored) && !lineage.equals(endLineage) && !compared.requiresConfirmation();
+            if (isDeferred) {
+                lineage = endLineage.addLostBranch(lineage.findDivergence(endLineage));
+            }
+            if (current.lineage().equals(Optional.of(lineage))) {
+                return;
+            }
+            OffsetCommitKey key = GroupRecords.createOffsetKey(group.getId(), stored.partition());
+            OffsetCommitValue value = current.encodeWithLineage(lineage);
+            records.add(CoordinatorRecord.record(key, new ApiMessageAndVersion(value, CommittedOffset.VALUE_VERSION)));
+            if (isDeferred) {
+                laterOffsets.add(new Unconfirmed(CommittedOffset.fromRecord(key, value), unconfirmed.hasExactEpoch()));
+            }
         });
-        return group.execute(Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(records));
+        return group.execute(Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(records, laterOffsets));
     }
 
     /** Throws a retriable error if one of {@code offsets} requires a confirmation, and is not among {@code confirmedOffsets}. */

@@ -237,8 +237,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** Charges the next read in advance, so that its retention cannot close the connection. */
     private boolean tryChargeLookahead() {
-        boolean isCharged =
-                inputMemory.account().tryChargeWithoutEviction(LOOKAHEAD_BYTES, /* leavesHeadroom= */ false);
+        boolean isCharged = inputMemory.account().tryChargeForSpeedTest(LOOKAHEAD_BYTES);
         chargedInputBytes += isCharged ? LOOKAHEAD_BYTES : 0;
         return isCharged;
     }

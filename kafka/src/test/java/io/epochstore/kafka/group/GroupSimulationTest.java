@@ -367,6 +367,37 @@ class GroupSimulationTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void laterOffsetBeyondAnEarlierEndIsConfirmedAgain(boolean hasLineageBeforeTheRepair) {
+        runScenario(1, (cluster, environment) -> {
+            var first = new PartitionOrigin(7, 0, 0);
+            var second = new PartitionOrigin(8, 50, 0);
+            Node node = cluster.takeOver();
+            if (hasLineageBeforeTheRepair) {
+                commitWithLineage(node, environment, 40, createEnd(7, 100, first));
+                environment.scheduler().sleep(Duration.ofSeconds(1));
+            }
+            var commit = new OffsetCommit(/* hasExactEpochs= */ true);
+            environment.scheduler().await(node.startCommit(commit, GROUP, 1, 60, LeaderEpochs.NONE));
+            node.commitOffset(GROUP, 1, 70);
+
+            List<OffsetCommit.Unconfirmed> offsets = commit.listUnconfirmedOffsets();
+            for (long endOffset : List.of(60L, 70L)) {
+                assertThat(offsets).hasSize(1);
+                var ends = Maps.toMap(offsets, _ -> createEnd(8, endOffset, second, first));
+                offsets = environment
+                        .scheduler()
+                        .await(node.groups()
+                                .submitOperation(GROUP, PRINCIPAL, group -> OffsetCommit.storeLineages(group, ends)));
+            }
+
+            assertThat(offsets).isEmpty();
+            assertThat(readFirstOffset(node, environment).getResumeOffset(TOPIC, createEnd(8, 70, second, first)))
+                    .isEqualTo(70);
+        });
+    }
+
     @Test
     void commitBeyondTheForkAndItsRepetitionFailWithoutAConfirmation() {
         runScenario(1, (cluster, environment) -> {

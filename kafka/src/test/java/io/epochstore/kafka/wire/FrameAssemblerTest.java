@@ -42,6 +42,17 @@ class FrameAssemblerTest {
         assertThat(openAccount().tryReserve(ProtocolLimits.MAX_MESSAGE_BYTES)).isTrue();
     }
 
+    @Test
+    void inputOfSpeedTestsLeavesThatRoom() {
+        int chargeCount = 0;
+        while (openAccount().tryChargeForSpeedTest(32 << 10)) {
+            chargeCount++;
+        }
+
+        assertThat(chargeCount).isPositive();
+        assertThat(openAccount().tryReserve(ProtocolLimits.MAX_MESSAGE_BYTES)).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"300, false", "301, true"})
     void onlyAFastFrameUsesThatRoom(long delayMillis, boolean isExpectedToWait) {

@@ -239,13 +239,24 @@ public final class EvictingBudget {
          */
         public boolean tryReserveForSlowTransfer(long bytes) {
             long totalBytes = chargedBytes + bytes;
-            long fastTransferBytes = memory.getCapacityBytes() / RESERVE_DIVISOR >= ProtocolLimits.MAX_MESSAGE_BYTES
-                    ? ProtocolLimits.MAX_MESSAGE_BYTES
-                    : 0;
             return tryChargeWithEviction(
                     bytes,
                     /* reservation= */ true,
-                    isSmall(totalBytes) ? 0 : Math.max(totalBytes / 2 + 1, fastTransferBytes));
+                    isSmall(totalBytes) ? 0 : Math.max(totalBytes / 2 + 1, getFastTransferBytes()));
+        }
+
+        /** Charges input that a slow transfer retains without a reservation. It evicts nothing, and leaves the same room. */
+        public boolean tryChargeForSpeedTest(long bytes) {
+            synchronized (EvictingBudget.this) {
+                return !closed
+                        && tryAcquire(bytes, computeLimitBytes(memory.getCapacityBytes()) - getFastTransferBytes());
+            }
+        }
+
+        private long getFastTransferBytes() {
+            return memory.getCapacityBytes() / RESERVE_DIVISOR >= ProtocolLimits.MAX_MESSAGE_BYTES
+                    ? ProtocolLimits.MAX_MESSAGE_BYTES
+                    : 0;
         }
 
         private boolean tryChargeWithEviction(long bytes, boolean reservation, long spareBytes) {
