@@ -30,7 +30,8 @@ Neither was kept. The second is incomplete, and a controller or contender whose 
 ## Tests that depended on their seeds
 
 Two tests required that seeds 0 to 2 pass at 2.5 s, and seeds 1 and 2 at 3.5 s. A change of timing would have failed one of them with a probability of over 90%.
-The test now requires the same numbers of passing seeds, among 16. That is weaker for a single seed, so each rule was removed in turn:
+The expected failure therefore also requires the same numbers of passing seeds, among 16. That alone is weaker for a single seed, so a [review](../experiments/changed-checks-format-12.md) restored both tests.
+Each rule was removed in turn:
 
 | Removed rule | Result |
 |---|---|

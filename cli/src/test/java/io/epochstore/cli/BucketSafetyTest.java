@@ -123,6 +123,9 @@ class BucketSafetyTest {
             assertThat(marker.find()).isTrue();
 
             rule.set(formatRule("new-" + marker.group(1), "other/"));
+            if (unsafeAccepted) {
+                assertThatCode(createMonitor(stores).startSettingsChecks()::run).doesNotThrowAnyException();
+            }
             assertThatCode(createMonitor(stores)::checkAllBuckets).doesNotThrowAnyException();
 
             rule.set(formatRule("new-" + marker.group(1), ""));

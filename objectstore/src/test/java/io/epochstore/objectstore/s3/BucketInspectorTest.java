@@ -50,7 +50,9 @@ class BucketInspectorTest {
         assertThat(inspectBucket())
                 .singleElement()
                 .asString()
-                .startsWith("bucket data: lifecycle rule 'old' expires or archives live objects");
+                .matches(
+                        "bucket data: lifecycle rule 'old' expires or archives live objects \\(no option accepts it: remove it,"
+                                + " or add epochstore-accepted-[0-9a-f]{8} to its id if it selects no object of Epochstore\\)");
 
         setLifecycleRule("Disabled", rule);
         assertThat(inspectBucket()).isEmpty();

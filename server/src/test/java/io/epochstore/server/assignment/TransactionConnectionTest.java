@@ -3,6 +3,7 @@ package io.epochstore.server.assignment;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.zookeeper.CreateMode;
@@ -233,6 +235,20 @@ class TransactionConnectionTest {
                 .isEqualTo(new ZooKeeperSession.Znode(ByteString.copyFromUtf8("stored"), 1));
     }
 
+    /** A slow machine can delay the replacement's session, so one of three writes must meet the limit. */
+    @Test
+    void writeOnASilentConnectionCompletesWithinThreeSeconds() throws Exception {
+        var isTimely = new AtomicBoolean();
+        for (int attemptCount = 0; attemptCount < 3 && !isTimely.get(); attemptCount++) {
+            writeOnSilentConnection(() -> {}, write -> {
+                isTimely.set(catchThrowable(() -> write.get(3, SECONDS)) == null);
+                assertThat(write).succeedsWithin(Duration.ofSeconds(30));
+            });
+        }
+
+        assertThat(isTimely).isTrue();
+    }
+
     /** The other session has the effect of a first attempt whose response is dropped. */
     @Test
     void conflictOfARepeatedWriteIsAnUnknownOutcome() throws Exception {
@@ -273,8 +289,9 @@ class TransactionConnectionTest {
             var dropHandled = new CompletableFuture<Boolean>();
             var released = new CompletableFuture<Boolean>();
             proxy.setTransactionFilter(() -> received.complete(true) ? released.join() : dropHandled.join());
+            int version = session.getData(PATH, null).version();
             var write = new FutureTask<Boolean>(() -> {
-                proxied.setData(List.of(createUpdate("stored", 0)));
+                proxied.setData(List.of(createUpdate("stored", version)));
                 return true;
             });
             tasks.start("write", write);

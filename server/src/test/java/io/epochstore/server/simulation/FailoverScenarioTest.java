@@ -167,6 +167,20 @@ class FailoverScenarioTest {
         assertThat(history.getEvents(Failover.class)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void crashWithSlowStandaloneZooKeeperCausesOneFailover(long seed) {
+        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500), /* isStandalone= */ true)
+                .assertRecovered(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void takeoverThatWaitsForSlowStandaloneZooKeeperIsNoStall(long seed) {
+        runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500), /* isStandalone= */ true)
+                .assertRecovered(2);
+    }
+
     /** Which seeds are recovered in time varies with the control plane's timing, so their number is checked. */
     @ParameterizedTest
     @CsvSource({"2500, 1, 3", "3500, 2, 2"})

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -176,8 +177,8 @@ class FenceLeaseTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void claimWithoutARevocationWaitsForTheTimeOfTheBucket(boolean isRepair) {
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void claimWithoutARevocationWaitsForTheTimeOfTheBucket(boolean isRepair, boolean allowsHedging) {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 0);
             cluster.useWitness();
@@ -185,7 +186,8 @@ class FenceLeaseTest {
             ListMultimap<String, Duration> timesByKey = LinkedListMultimap.create();
             cluster.store.addObserver(request -> {
                 if (request.operation() == StoreRequest.Operation.CREATE
-                        && request.key().matches(".*/(E1/fence/O1|epoch/E2).*")) {
+                        && request.key().matches(".*/(E1/fence/O1|epoch/E2).*")
+                        && !(allowsHedging && timesByKey.containsKey(request.key()))) {
                     timesByKey.put(request.key(), cluster.simulation.getElapsedTime());
                 }
             });
@@ -193,8 +195,10 @@ class FenceLeaseTest {
             if (isRepair) {
                 cluster.interruptRepair(buckets);
             } else {
-                // With equal latencies, no CREATE is hedged.
-                cluster.store.setLatencyModel(_ -> Duration.ofMillis(27));
+                if (!allowsHedging) {
+                    // With equal latencies, no CREATE is hedged.
+                    cluster.store.setLatencyModel(_ -> Duration.ofMillis(27));
+                }
                 cluster.useWitness().refuseWrites();
                 cluster.openContainer("next").close();
             }

@@ -218,6 +218,7 @@ class LostChunkBucketTest {
             cluster.sleepMillis(1000);
 
             assertThat(inputKeys).isNotEmpty().noneMatch(cluster.getObjects()::containsKey);
+            assertThat(runFsck(cluster, buckets).problems()).isEmpty();
             cluster.adoptLostAndFound(buckets);
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
             assertThat(cluster.readText(cluster.openContainer("next"), writer.segmentId(), 0, 4))
