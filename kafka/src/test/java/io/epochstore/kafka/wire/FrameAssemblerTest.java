@@ -53,6 +53,17 @@ class FrameAssemblerTest {
         assertThat(openAccount().tryReserve(ProtocolLimits.MAX_MESSAGE_BYTES)).isTrue();
     }
 
+    @Test
+    void inputOfSpeedTestsTakesAtMostASixteenthOfAnEmptyBudget() {
+        closeAssemblers();
+        long chargedBytes = 0;
+        while (openAccount().tryChargeForSpeedTest(32 << 10)) {
+            chargedBytes += 32 << 10;
+        }
+
+        assertThat(chargedBytes).isEqualTo(12 << 20);
+    }
+
     @ParameterizedTest
     @CsvSource({"300, false", "301, true"})
     void onlyAFastFrameUsesThatRoom(long delayMillis, boolean isExpectedToWait) {

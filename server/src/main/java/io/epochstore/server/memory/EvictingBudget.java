@@ -200,6 +200,7 @@ public final class EvictingBudget {
         private long progressNanos;
         private long transferredBytes;
         private boolean closed;
+        private boolean isSpeedTested;
         private volatile boolean evictable = true;
 
         /** Whether the latest reservation did not fit. */
@@ -245,11 +246,21 @@ public final class EvictingBudget {
                     isSmall(totalBytes) ? 0 : Math.max(totalBytes / 2 + 1, getFastTransferBytes()));
         }
 
-        /** Charges input that a slow transfer retains without a reservation. It evicts nothing, and leaves the same room. */
+        /**
+         * Charges input that a slow transfer retains without a reservation. It evicts nothing, and leaves the same room. All such accounts
+         * together hold at most half as much as the reserve, so that they cannot look like a deadlock.
+         */
         public boolean tryChargeForSpeedTest(long bytes) {
+            long capacityBytes = memory.getCapacityBytes();
             synchronized (EvictingBudget.this) {
+                isSpeedTested = true;
+                long testedBytes = chargedAccounts.stream()
+                        .filter(account -> account.isSpeedTested)
+                        .mapToLong(Account::getChargedBytes)
+                        .sum();
                 return !closed
-                        && tryAcquire(bytes, computeLimitBytes(memory.getCapacityBytes()) - getFastTransferBytes());
+                        && testedBytes + bytes <= capacityBytes / RESERVE_DIVISOR / 2
+                        && tryAcquire(bytes, computeLimitBytes(capacityBytes) - getFastTransferBytes());
             }
         }
 
