@@ -205,7 +205,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Review of the checks that changed after d1486607](experiments/changed-checks-review.md)
 - [Checks that changed with format 6](experiments/changed-checks-of-format-6.md)
 - [Review of the checks that changed for version 0.3.0](experiments/changed-checks-0.3.md)
-- [Review of the changed checks since fd33aaf6](experiments/changed-checks-format-10.md), and [since 7e32b771](experiments/changed-checks-format-11.md)
+- [Review of the changed checks since fd33aaf6](experiments/changed-checks-format-10.md), [since 7e32b771](experiments/changed-checks-format-11.md) and [since 748fda27](experiments/changed-checks-format-12.md)
 
 ### Design reviews
 

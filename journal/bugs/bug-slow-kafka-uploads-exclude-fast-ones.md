@@ -6,7 +6,7 @@
 - **Fix.** It reserves as a slow transfer. One of 2 MiB or more that does not fit is read for up to 300 ms, and may use that room if 512 KiB arrive.
 - **Wrong guess.** The slow reservation alone seemed enough. The tester's script then acknowledged the native append after 3.5 s, but no fast Kafka request of 7 or 15 MB within 60 s; those had taken 12 to 48 s.
 - **Second wrong guess.** The input of failed speed tests seemed small. With 200 slow connections, another tester saw it fill the room, which excluded the native append again. With 600 fast ones, it took half of the budget, which looked like a deadlock, and 11 to 67 were evicted.
-  It now leaves that room too, and takes at most a sixteenth of the budget.
+  It now leaves that room and 2 MiB for untested frames, one of which had waited for 12 s, and takes at most a sixteenth of the budget.
 - **Open.** Once that input has reached its limit, a fast Kafka request of several MB cannot prove its speed, and waits among the slow ones.
 - **Limit.** A slow producer whose bytes have accumulated in the socket's buffer, while its connection was paused for another reason, passes that test.
 - **Test.** `FrameAssemblerTest`.

@@ -22,7 +22,7 @@ final class FrameAssembler {
     private static final Duration SPEED_TEST_DURATION = Duration.ofMillis(300);
 
     /** The test of a smaller frame would retain a large part of what its reservation needs. */
-    private static final int MIN_SPEED_TESTED_FRAME_BYTES = 4 * SPEED_TEST_BYTES;
+    static final int MIN_SPEED_TESTED_FRAME_BYTES = 4 * SPEED_TEST_BYTES;
 
     /** A request whose buffer is complete. */
     record Frame(RequestPrefix prefix, ByteBuf bytes, ChargedMemory memory) {}

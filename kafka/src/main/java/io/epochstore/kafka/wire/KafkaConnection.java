@@ -235,9 +235,11 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Charges the next read in advance, so that its retention cannot close the connection. */
+    /** Charges the next read in advance, so that its retention cannot close the connection. It leaves room for a frame that gets no test. */
     private boolean tryChargeLookahead() {
-        boolean isCharged = inputMemory.account().tryChargeForSpeedTest(LOOKAHEAD_BYTES);
+        boolean isCharged = inputMemory
+                .account()
+                .tryChargeForSpeedTest(LOOKAHEAD_BYTES, FrameAssembler.MIN_SPEED_TESTED_FRAME_BYTES);
         chargedInputBytes += isCharged ? LOOKAHEAD_BYTES : 0;
         return isCharged;
     }

@@ -45,11 +45,13 @@ class FrameAssemblerTest {
     @Test
     void inputOfSpeedTestsLeavesThatRoom() {
         int chargeCount = 0;
-        while (openAccount().tryChargeForSpeedTest(32 << 10)) {
+        while (openAccount().tryChargeForSpeedTest(32 << 10, FrameAssembler.MIN_SPEED_TESTED_FRAME_BYTES)) {
             chargeCount++;
         }
 
         assertThat(chargeCount).isPositive();
+        startFrame(900_000);
+        assertThat(assemblers.getLast().isAwaitingMemory()).isFalse();
         assertThat(openAccount().tryReserve(ProtocolLimits.MAX_MESSAGE_BYTES)).isTrue();
     }
 
@@ -57,7 +59,7 @@ class FrameAssemblerTest {
     void inputOfSpeedTestsTakesAtMostASixteenthOfAnEmptyBudget() {
         closeAssemblers();
         long chargedBytes = 0;
-        while (openAccount().tryChargeForSpeedTest(32 << 10)) {
+        while (openAccount().tryChargeForSpeedTest(32 << 10, FrameAssembler.MIN_SPEED_TESTED_FRAME_BYTES)) {
             chargedBytes += 32 << 10;
         }
 

@@ -247,10 +247,10 @@ public final class EvictingBudget {
         }
 
         /**
-         * Charges input that a slow transfer retains without a reservation. It evicts nothing, and leaves the same room. All such accounts
+         * Charges input that a slow transfer retains without a reservation. It evicts nothing, and leaves the same room and {@code spareBytes}. All such accounts
          * together hold at most half as much as the reserve, so that they cannot look like a deadlock.
          */
-        public boolean tryChargeForSpeedTest(long bytes) {
+        public boolean tryChargeForSpeedTest(long bytes, long spareBytes) {
             long capacityBytes = memory.getCapacityBytes();
             synchronized (EvictingBudget.this) {
                 isSpeedTested = true;
@@ -260,7 +260,7 @@ public final class EvictingBudget {
                         .sum();
                 return !closed
                         && testedBytes + bytes <= capacityBytes / RESERVE_DIVISOR / 2
-                        && tryAcquire(bytes, computeLimitBytes(capacityBytes) - getFastTransferBytes());
+                        && tryAcquire(bytes, computeLimitBytes(capacityBytes) - getFastTransferBytes() - spareBytes);
             }
         }
 
