@@ -7,6 +7,13 @@
 - **Wrong guess.** The slow reservation alone seemed enough. The tester's script then acknowledged the native append after 3.5 s, but no fast Kafka request of 7 or 15 MB within 60 s; those had taken 12 to 48 s.
 - **Second wrong guess.** The input of failed speed tests seemed small. With 200 slow connections, another tester saw it fill the room, which excluded the native append again. With 600 fast ones, it took half of the budget, which looked like a deadlock, and 11 to 67 were evicted.
   It now leaves that room and 2 MiB for untested frames, one of which had waited for 12 s, and takes at most a sixteenth of the budget.
-- **Open.** Once that input has reached its limit, a fast Kafka request of several MB cannot prove its speed, and waits among the slow ones.
+- **Open**, without a test of its own. Once that input has reached its limit, a fast Kafka request cannot prove its speed, and waits among the slow ones. Single runs of the final code, in seconds:
+
+  | Slow connections | Native, 12 MB, with the JVM's start | Kafka, 900 kB | 7 MB | 15 MB |
+  |---:|---:|---:|---:|---:|
+  | 30 | 3.6 | 0.1 | 0.1 | 0.2 |
+  | 60 | 2.7 | 0.0 | Over 30 | Over 30 |
+  | 200 | 3.5 | 12.3 | 12.3 | Over 30 |
+
 - **Limit.** A slow producer whose bytes have accumulated in the socket's buffer, while its connection was paused for another reason, passes that test.
 - **Test.** `FrameAssemblerTest`.

@@ -82,3 +82,8 @@ failure, in the same write that takes its containers or readmits it, and a move 
 
 **Seed 1517 at 7681bf94** was a gap in `DamageIsContained`. The injector lost an epoch record, and a losing contender's PUT created it again. The takeover rightly reported that it replaces a lost record,
 which the invariant accepted only in the wording "missing". It now accepts that report for a lost key, within the same limit on its age.
+
+## Format 12
+
+At 748fda27, 3,000 new seeds of the container simulation had 83,674 takeovers and no failure. At d5c75420, whose core is final, seeds 810001 to 815400 had 155,492 takeovers, and three failed `TakeoverIsBounded`:
+812172, 812394 and 812778 had a fault-free takeover of 3.10, 3.04 and 3.28 s, with 232 to 284 requests. They resemble the serial takeovers above, but were not traced, and are open. No other seed failed.
