@@ -35,3 +35,6 @@ Only Kafka's commits and the reservation of its requests have changed since d5c7
 - **Upgrades.** Nodes of each of the formats 1 to 8 were killed under load, and d5c75420 served every byte of their stores, to their own Java clients too. The client of format 1 gets the offset -1 for a resend from before the upgrade.
 - **Simulation.** [155,492 takeovers](../bugs/failing-simulation-seeds.md#format-12), of which three exceeded their bound of 3 s.
 - **Sixty machines.** [One run](fleet-time-account.md#format-12) kept every byte.
+- **The testers' earlier scripts.** On ef13f7a5, 86 of the 87 scripts of the R bugs passed, on a loaded machine. The takeover without ZooKeeper is open.
+- **A fresh clone.** `bin/epochstore demo` passed on d5c75420. `mvn verify` had passed 14 of 19 modules when it was stopped after 29 minutes, to free the machine.
+- **Cost.** [The main job](../../docs/performance.md#main-job) and [six other workloads](../../docs/performance.md#other-workloads-beside-format-8) alternated with 1519fd35.
