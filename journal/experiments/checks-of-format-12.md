@@ -36,5 +36,7 @@ Only Kafka's commits and the reservation of its requests have changed since d5c7
 - **Simulation.** [155,492 takeovers](../bugs/failing-simulation-seeds.md#format-12), of which three exceeded their bound of 3 s.
 - **Sixty machines.** [One run](fleet-time-account.md#format-12) kept every byte.
 - **The testers' earlier scripts.** On ef13f7a5, 86 of the 87 scripts of the R bugs passed, on a loaded machine. The takeover without ZooKeeper is open.
+  Of the other 103 scripts, 102 passed, two of them once their checkout of 0.1.0 was configured. That of a failover during a bucket's outage failed twice in its setup, and then passed three times with a diagnostic line.
+  It needs a container without objects in one bucket, and those three runs had only one or two, so the failed ones probably had none.
 - **A fresh clone.** `bin/epochstore demo` passed on d5c75420. `mvn verify` had passed 14 of 19 modules when it was stopped after 29 minutes, to free the machine.
 - **Cost.** [The main job](../../docs/performance.md#main-job) and [six other workloads](../../docs/performance.md#other-workloads-beside-format-8) alternated with 1519fd35.
